@@ -2,6 +2,6 @@
 
 - **Found** by a model, testing afcdde39. `backup --as`, `restore` and `move --as` gave `report_only`.
 - **Cause:** The restore dropped the backup's generation, so the settings seemed older than the former host's.
-- **Fix:** `settings.json` keeps that generation for the network, and the move compares it with the log.
-- **Cost:** One more field in `settings.json`. A later change for another network of the former host also outdates the backup.
+- **Fix:** The network's entries hold a [marker](bug-returning-network-enforces.md) of that generation, and the move compares it with the log.
+- **Cost:** A later change for another network of the former host also outdates the backup.
 - **Test:** `MovedSettingsTest.aBackupOfOneNetworkIsLostOnlyIfOutdated`.

@@ -167,7 +167,7 @@ public final class NodeDaemon implements Closeable {
             keys = store.loadNetworks().stream().collect(Collectors.toMap(StoredNetwork::asn, StoredNetwork::keys));
         }
         if (isRejoining) {
-            new SharedSettings(dataDirectory, environment.clock()).markLost(keys.keySet(), 0);
+            new SharedSettings(dataDirectory, environment.clock()).markLost(keys.keySet());
         }
         if (!Files.exists(identityFile)) {
             throw new BadInputException(identityFile + " does not exist; restore the host key from a backup");

@@ -486,19 +486,11 @@ public final class Prover {
             target.ignoreEarlierReset(state);
         }
         target.setState(state);
-        List<Fingerprint> remainingHosts = shareHosts.stream()
-                .map(HostRecord::fingerprint)
-                .filter(host -> secrets.findHostPosition(host) >= 0)
-                .toList();
-        int remainingSlot = remainingHosts.indexOf(partnerTable.getLocalFingerprint());
-        if (remainingSlot >= 0 && remainingHosts.size() < shareHosts.size()) {
-            // This host may have missed a removal, which a later addition hides from the count.
-            target.setShare(remainingSlot, remainingHosts.size());
-        }
+        target.assignShare(
+                partnerTable.getLocalFingerprint(),
+                shareHosts.stream().map(HostRecord::fingerprint).toList(),
+                secrets.hosts().stream().map(HostRecord::fingerprint).toList());
         shareHosts = secrets.hosts();
-        target.setShare(
-                Math.max(0, secrets.findHostPosition(partnerTable.getLocalFingerprint())),
-                Math.max(1, secrets.hosts().size()));
         appliedSecrets = secrets;
     }
 

@@ -18,14 +18,12 @@ import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.hopproof.core.path.Asn;
 import org.hopproof.log.client.LogMirror;
 import org.hopproof.log.client.LogView;
 import org.hopproof.log.directory.Directory;
-import org.hopproof.log.directory.HostRecord;
 import org.hopproof.log.directory.NetworkKeys;
 import org.hopproof.net.Clock;
 import org.hopproof.net.Fingerprint;
@@ -33,9 +31,7 @@ import org.hopproof.net.TaskGuard;
 import org.hopproof.prover.ProverStatus.State;
 import org.hopproof.prover.budget.BudgetGroup;
 import org.hopproof.prover.budget.BudgetSettings;
-import org.hopproof.prover.budget.BudgetSpec;
 import org.hopproof.prover.budget.BudgetState;
-import org.hopproof.prover.budget.HostCheckpoint;
 import org.hopproof.prover.replication.CustomerChange;
 import org.hopproof.prover.replication.Partner;
 import org.hopproof.prover.replication.PartnerTable;
@@ -62,9 +58,7 @@ public final class ProverGroup implements QuestionHandler, Closeable {
 
     private record Delivery(Fingerprint sender, List<StoredNetwork> copies, CompletableFuture<Void> result) {}
 
-    private final Path dataDirectory;
     private final Fingerprint host;
-    private final BudgetSettings budgetSettings;
     private final LogMirror mirror;
     private final Clock clock;
     private final NodeStore store;
@@ -77,6 +71,7 @@ public final class ProverGroup implements QuestionHandler, Closeable {
     private final Queue<Delivery> deliveries = new ConcurrentLinkedQueue<>();
     private final Responder responder;
     private final SettingsCoordinator settingsCoordinator;
+    private final BudgetOpener budgetOpener;
     private final PartnerCatchUp catchUp;
     private final AnswerCheck answerCheck;
     private final ReadBarrier readBarrier;
@@ -88,7 +83,6 @@ public final class ProverGroup implements QuestionHandler, Closeable {
     private volatile @Nullable BudgetGroup budgets;
     private volatile @Nullable Replicator replicator;
     private volatile @Nullable BundlePublisher publisher;
-    private volatile boolean hasLoggedLedger;
     private volatile boolean isStopped;
     private Map<State, Integer> loggedCounts = Map.of();
     private @Nullable Directory lastSyncDirectory;
@@ -101,10 +95,8 @@ public final class ProverGroup implements QuestionHandler, Closeable {
             LogMirror mirror,
             Clock clock)
             throws IOException {
-        this.dataDirectory = dataDirectory;
         this.store = store;
         this.host = host;
-        this.budgetSettings = budgetSettings;
         this.mirror = mirror;
         this.clock = clock;
         partnerTable = new PartnerTable(host);
@@ -123,7 +115,15 @@ public final class ProverGroup implements QuestionHandler, Closeable {
         provers.forEach(prover -> proverByAsn.put(prover.getAsn(), prover));
         committer = new Committer(provers, store, mirror, host, clock, wakeups::release, new LocalNetworks());
         responder = new Responder(mirror, questionCounters);
-        settingsCoordinator = new SettingsCoordinator(mirror, provers);
+        settingsCoordinator = new SettingsCoordinator(mirror, provers, partnerTable);
+        budgetOpener = new BudgetOpener(
+                dataDirectory.resolve(LEDGER_DIRECTORY),
+                store,
+                host,
+                budgetSettings,
+                clock,
+                provers,
+                settingsCoordinator);
         catchUp = new PartnerCatchUp(mirror, partnerTable, settingsCoordinator, new LocalNetworks());
         answerCheck = new AnswerCheck(mirror, host, clock, committer::getAppliedView, catchUp);
         readBarrier = new ReadBarrier(mirror, host, answerCheck, catchUp, new LocalNetworks());
@@ -290,6 +290,7 @@ public final class ProverGroup implements QuestionHandler, Closeable {
     private void handleSync(LogView view) {
         wakeups.release();
         catchUp.advance();
+        budgetOpener.handleSync(view.directory());
         Directory previous = lastSyncDirectory;
         lastSyncDirectory = view.directory();
         if (previous == null || !view.directory().sharesNetworks(previous)) {
@@ -342,93 +343,9 @@ public final class ProverGroup implements QuestionHandler, Closeable {
     }
 
     private void openBudgets(Directory directory) throws IOException {
-        List<BudgetSpec> specs = provers.stream()
-                .map(prover -> {
-                    int index = directory.findIndex(prover.getAsn());
-                    return new BudgetSpec(
-                            prover.getAsn(),
-                            budgetSettings,
-                            BudgetState.decode(prover.getNetwork().budgetState()),
-                            index >= 0 && directory.getEpoch(index) > 0);
-                })
-                .toList();
-        int hostIndex = directory.findHostIndex(host);
-        int[] movingIndexes = store.loadMoveRequests().stream()
-                .mapToInt(directory::findIndex)
-                .filter(index -> index >= 0
-                        && directory.getCommitterIndex(index) >= 0
-                        && !directory.isHostedBy(index, hostIndex))
-                .toArray();
-        long loggedCheckpoint = hostIndex >= 0
-                ? HostCheckpoint.read(directory, hostIndex).ledgerCheckpoint()
-                : findMovedCheckpoint(directory, movingIndexes);
-        hasLoggedLedger = loggedCheckpoint > 0;
-        BudgetGroup group = BudgetGroup.open(
-                dataDirectory.resolve(LEDGER_DIRECTORY), clock, specs, loggedCheckpoint, this::updateBudgetState);
-        if (hostIndex >= 0) {
-            // A network that returns to a former host finds an account that lacks what it paid elsewhere.
-            IntStream.of(movingIndexes)
-                    .forEach(index -> group.getBudget(directory.getAsn(index)).markLost());
-        } else if (hasLoggedLedger) {
-            group.repeatCheckpoint();
-        }
-        for (Prover prover : provers) {
-            int index = directory.findIndex(prover.getAsn());
-            if (index >= 0 && prover.isOutdated()) {
-                group.getBudget(prover.getAsn()).reduceShare(countHosts(directory, index));
-            }
-            prover.setBudget(group.getBudget(prover.getAsn()));
-        }
-        Map<Integer, Long> movedGenerations = IntStream.of(movingIndexes)
-                .boxed()
-                .collect(Collectors.toMap(directory::getAsn, index -> findLatestGeneration(directory, index)));
-        settingsCoordinator.setBudgets(
-                group,
-                new SettingsCoordinator.LoggedGenerations(
-                        hostIndex < 0,
-                        HostCheckpoint.read(directory, hostIndex).settingsGeneration(),
-                        movedGenerations));
+        BudgetGroup group = budgetOpener.openBudgets(directory, this::updateBudgetState);
         budgets = group;
         group.startCheckpoints(mirror, host, this::findSigner, settingsCoordinator::getGeneration);
-    }
-
-    private static int countHosts(Directory directory, int networkIndex) {
-        return (int) IntStream.range(0, Directory.SLOT_COUNT)
-                .filter(slot -> directory.getHostIndex(networkIndex, slot) >= 0)
-                .count();
-    }
-
-    private static long findLatestGeneration(Directory directory, int networkIndex) {
-        return IntStream.range(0, Directory.SLOT_COUNT)
-                .mapToLong(slot -> HostCheckpoint.read(directory, directory.getHostIndex(networkIndex, slot))
-                        .settingsGeneration())
-                .reduce(0, Math::max);
-    }
-
-    /**
-     * A host with a new key continues the ledger of the host that it replaces, so an old copy must not pass. It must be as
-     * new as any host's, unless it names its host.
-     */
-    private long findMovedCheckpoint(Directory directory, int[] movingIndexes) throws IOException {
-        Map<Integer, Integer> ledgerSlots = movingIndexes.length == 0
-                ? Map.of()
-                : BudgetGroup.readHostSlots(dataDirectory.resolve(LEDGER_DIRECTORY));
-        long latest = 0;
-        for (int index : movingIndexes) {
-            int asn = directory.getAsn(index);
-            List<HostRecord> hosts = proverByAsn.get(asn).getNetwork().secrets().hosts();
-            int ledgerSlot = ledgerSlots.getOrDefault(asn, hosts.size());
-            int ledgerHostIndex = ledgerSlot < hosts.size()
-                    ? directory.findHostIndex(hosts.get(ledgerSlot).fingerprint())
-                    : -1;
-            for (int slot = 0; slot < Directory.SLOT_COUNT; slot++) {
-                int hostIndex = directory.getHostIndex(index, slot);
-                HostCheckpoint logged = HostCheckpoint.read(directory, hostIndex);
-                boolean isOtherLedger = hostIndex != ledgerHostIndex && directory.isHostedBy(index, ledgerHostIndex);
-                latest = Math.max(latest, isOtherLedger ? 0 : logged.ledgerCheckpoint());
-            }
-        }
-        return latest;
     }
 
     private CompletableFuture<?> updateBudgetState(int asn, UnaryOperator<BudgetState> update) {
@@ -517,7 +434,7 @@ public final class ProverGroup implements QuestionHandler, Closeable {
 
         @Override
         public boolean hasLoggedLedger() {
-            return hasLoggedLedger;
+            return budgetOpener.hasLoggedLedger();
         }
 
         @Override

@@ -3,13 +3,21 @@ package org.hopproof.prover;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.hopproof.log.client.LogMirror;
 import org.hopproof.log.directory.Directory;
+import org.hopproof.log.directory.HostRecord;
+import org.hopproof.net.Fingerprint;
 import org.hopproof.prover.budget.BudgetGroup;
 import org.hopproof.prover.budget.HostCheckpoint;
 import org.hopproof.prover.replication.Partner;
+import org.hopproof.prover.replication.PartnerTable;
 import org.hopproof.prover.replication.SharedSettings;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -23,27 +31,33 @@ public final class SettingsCoordinator {
     private static final Logger LOGGER = LoggerFactory.getLogger(SettingsCoordinator.class);
     private static final long LOG_TIMEOUT_MILLIS = 1000;
 
-    /**
-     * What the log held at the start.
-     *
-     * @param isNewHost whether it lacked this host
-     * @param hostGeneration that of this host, or 0
-     * @param movedGenerations by ASN, the latest among the former hosts of each network that moves here
-     */
-    record LoggedGenerations(boolean isNewHost, long hostGeneration, Map<Integer, Long> movedGenerations) {}
-
     private final LogMirror mirror;
     private final List<Prover> provers;
+    private final PartnerTable partnerTable;
+
+    /** The logged generation of each other host at the last sync. */
+    private final Map<Fingerprint, Long> syncedGenerations = new ConcurrentHashMap<>();
+
+    private final Map<Fingerprint, Long> warnedGenerations = new ConcurrentHashMap<>();
     private volatile @Nullable SharedSettings settings;
-    private volatile LoggedGenerations logged = new LoggedGenerations(true, 0, Map.of());
+
+    /** What the log held at the start for the hosts of each network. */
+    private volatile Map<Integer, Map<Fingerprint, Long>> startGenerations = Map.of();
+
+    private volatile long ownStartGeneration;
+
+    /** The latest of this host and of those that it replaces. */
     private volatile long startGeneration;
+
+    private volatile boolean isStarted;
     private @Nullable BudgetGroup budgets;
     private long requestedGeneration;
     private volatile CompletableFuture<Void> lastCheckpoint = CompletableFuture.completedFuture(null);
 
-    SettingsCoordinator(LogMirror mirror, List<Prover> provers) {
+    SettingsCoordinator(LogMirror mirror, List<Prover> provers, PartnerTable partnerTable) {
         this.mirror = mirror;
         this.provers = provers;
+        this.partnerTable = partnerTable;
     }
 
     /** Call it once, before or after {@link #setBudgets}. */
@@ -57,14 +71,18 @@ public final class SettingsCoordinator {
         startCheckpoints(newSettings);
     }
 
-    void setBudgets(BudgetGroup newBudgets, LoggedGenerations generations) {
+    /** @param movingAsns the networks that this host is about to take over from their hosts in {@code directory} */
+    void setBudgets(BudgetGroup newBudgets, Directory directory, List<Integer> movingAsns) {
         SharedSettings known;
         synchronized (this) {
             budgets = newBudgets;
-            logged = generations;
-            startGeneration =
-                    generations.movedGenerations().values().stream().reduce(generations.hostGeneration(), Math::max);
-            requestedGeneration = generations.hostGeneration();
+            startGenerations = provers.stream()
+                    .collect(Collectors.toMap(Prover::getAsn, prover -> readGenerations(prover, directory)));
+            ownStartGeneration = readGeneration(partnerTable.getLocalFingerprint(), directory);
+            requestedGeneration = ownStartGeneration;
+            startGeneration = movingAsns.stream()
+                    .flatMap(asn -> startGenerations.getOrDefault(asn, Map.of()).values().stream())
+                    .reduce(requestedGeneration, Math::max);
             known = settings;
         }
         if (known != null) {
@@ -72,26 +90,41 @@ public final class SettingsCoordinator {
         }
     }
 
+    /** Reads those of the network's hosts in the log, and in the store, which may list one that was removed since. */
+    private static Map<Fingerprint, Long> readGenerations(Prover prover, Directory directory) {
+        int index = directory.findIndex(prover.getAsn());
+        Stream<Fingerprint> boundHosts = IntStream.range(0, index < 0 ? 0 : Directory.SLOT_COUNT)
+                .map(slot -> directory.getHostIndex(index, slot))
+                .filter(hostIndex -> hostIndex >= 0)
+                .mapToObj(directory::getHostFingerprint);
+        return Stream.concat(
+                        boundHosts,
+                        prover.getNetwork().secrets().hosts().stream().map(HostRecord::fingerprint))
+                .distinct()
+                .collect(Collectors.toMap(host -> host, host -> readGeneration(host, directory)));
+    }
+
+    private static long readGeneration(Fingerprint host, Directory directory) {
+        return HostCheckpoint.read(directory, directory.findHostIndex(host)).settingsGeneration();
+    }
+
     private void startCheckpoints(SharedSettings known) {
-        List<Integer> lostAsns = provers.stream()
-                .map(Prover::getAsn)
-                .filter(asn -> known.getGeneration() < logged.hostGeneration()
-                        || known.getMovedGeneration(asn, logged.isNewHost())
-                                < logged.movedGenerations().getOrDefault(asn, 0L))
-                .toList();
-        if (!lostAsns.isEmpty()) {
-            LOGGER.warn("the enforcement settings are older than the log records, so no route is rejected until another"
-                    + " host restores them, or the operator runs 'hopproof enforcement mode'");
+        try {
+            known.start(partnerTable.getLocalFingerprint(), startGenerations, ownStartGeneration, startGeneration);
+        } catch (IOException e) {
+            LOGGER.warn("cannot save the enforcement settings: {}", e.getMessage());
         }
-        if (!lostAsns.isEmpty() || known.getGeneration() < startGeneration) {
-            try {
-                known.markLost(lostAsns, startGeneration);
-            } catch (IOException e) {
-                LOGGER.warn("cannot save the enforcement settings: {}", e.getMessage());
-            }
+        isStarted = true;
+        if (provers.stream().anyMatch(prover -> !prover.hasPartners() && known.isLost(prover.getAsn()))) {
+            warnOfLoss();
         }
         known.addListener(asn -> requestCheckpoint());
         requestCheckpoint();
+    }
+
+    private static void warnOfLoss() {
+        LOGGER.warn("the enforcement settings are older than the log records, so no route is rejected until another"
+                + " host restores them, or the operator runs 'hopproof enforcement mode'");
     }
 
     private synchronized void requestCheckpoint() {
@@ -115,39 +148,83 @@ public final class SettingsCoordinator {
                 || prover.getPartners().stream().allMatch(partner -> known.isConfirmed(prover.getAsn(), partner));
     }
 
+    /** Fetches from each host whose new generation in {@code directory} the settings lack. Call it after each sync. */
+    void handleSync(Directory directory) {
+        for (Partner partner : isStarted ? partnerTable.getPartners() : List.<Partner>of()) {
+            Fingerprint host = partner.getHost().fingerprint();
+            Long generation = readGeneration(host, directory);
+            if (!generation.equals(syncedGenerations.put(host, generation))
+                    && !findBehindAsns(partner, generation).isEmpty()) {
+                CompletableFuture<?> unused = fetchSettings(partner);
+            }
+        }
+    }
+
+    /** Returns the networks whose settings lack what {@code partner} had at {@code generation}. */
+    private List<Integer> findBehindAsns(Partner partner, long generation) {
+        SharedSettings known = settings;
+        return known == null || !isStarted
+                ? List.of()
+                : provers.stream()
+                        .filter(prover -> prover.getPartners().contains(partner))
+                        .map(Prover::getAsn)
+                        .filter(asn ->
+                                !known.includesGeneration(asn, partner.getHost().fingerprint(), generation))
+                        .toList();
+    }
+
     /** Completes once the settings include those of every host of the network that responds. */
     public CompletableFuture<Void> fetchSettings(Prover prover) {
         return CompletableFuture.allOf(
                 prover.getPartners().stream().map(this::fetchSettings).toArray(CompletableFuture<?>[]::new));
     }
 
+    /** Completes once the settings include what the log shows of {@code partner}, or are lost. */
     CompletableFuture<?> fetchSettings(Partner partner) {
         SharedSettings known = settings;
-        return known == null
-                ? CompletableFuture.completedFuture(null)
-                : partner.fetchSettings(known).handle((unused, failure) -> null);
+        if (known == null) {
+            return CompletableFuture.completedFuture(null);
+        }
+        Fingerprint host = partner.getHost().fingerprint();
+        long generation = readGeneration(host, mirror.getView().directory());
+        List<Integer> behindAsns = findBehindAsns(partner, generation);
+        return partner.fetchSettings(known).handle((unused, failure) -> {
+            behindAsns.forEach(asn -> known.requireGeneration(asn, host, generation));
+            if (behindAsns.stream().anyMatch(asn -> !known.includesGeneration(asn, host, generation))
+                    && !Objects.equals(warnedGenerations.put(host, generation), generation)) {
+                warnOfLoss();
+            }
+            return null;
+        });
     }
 
-    /** Makes this host date its next change after every change that the network's hosts have logged. It blocks briefly. */
+    /**
+     * Makes this host date its next change after every change on the network's other hosts, and decides whether it lacks
+     * one, so that a mode that the operator sets next stays in effect. It blocks briefly.
+     */
     public void prepareChange(Prover prover) {
         SharedSettings known = settings;
-        if (known != null && prover.hasPartners()) {
-            mirror.syncNow()
-                    .orTimeout(LOG_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS)
-                    .handle((view, failure) -> view)
-                    .join();
-            known.observeGeneration(
-                    findLatestGeneration(prover, mirror.getView().directory()));
+        if (known == null || !prover.hasPartners()) {
+            return;
+        }
+        waitBriefly(mirror.syncNow());
+        Directory directory = mirror.getView().directory();
+        for (Partner partner : prover.getPartners()) {
+            Fingerprint host = partner.getHost().fingerprint();
+            long generation = readGeneration(host, directory);
+            if (!known.includesGeneration(prover.getAsn(), host, generation)) {
+                waitBriefly(fetchSettings(partner));
+                known.requireGeneration(prover.getAsn(), host, generation);
+            }
+            known.observeGeneration(generation);
+            known.observeClock(host);
         }
     }
 
-    private static long findLatestGeneration(Prover prover, Directory directory) {
-        return prover.getPartners().stream()
-                .mapToInt(partner -> directory.findHostIndex(partner.getHost().fingerprint()))
-                .mapToLong(
-                        hostIndex -> HostCheckpoint.read(directory, hostIndex).settingsGeneration())
-                .max()
-                .orElse(0);
+    private static void waitBriefly(CompletableFuture<?> future) {
+        future.handle((result, failure) -> null)
+                .completeOnTimeout(null, LOG_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS)
+                .join();
     }
 
     /** Completes once the log holds the present generation, or has not taken it in time; it is then appended later. */

@@ -7,6 +7,7 @@ import static org.hopproof.prover.ProverFixture.withProviders;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Set;
 import org.hopproof.log.directory.Directory;
 import org.hopproof.net.Clock;
@@ -66,6 +67,33 @@ class MovedSettingsTest extends ProverTestBase {
         SharedSettings restarted = configureSettings(target, identity);
         target.start();
         assertThat(restarted.isLost(1)).isEqualTo(isOutdated);
+    }
+
+    @Test
+    void aNetworkThatReturnsWithoutItsChangeIsLostWhateverItsFormerHostHasChanged() throws IOException {
+        TestHost former = fixture.provisionHost(withProviders(1, 2), withProviders(3, 2));
+        fixture.admitNetworks(1, 3);
+        Identity identity = Identity.generate();
+        configureSettings(former, identity);
+        former.start();
+        former.stop();
+        TestHost target = fixture.createHost();
+        try (NodeStore store = NodeStore.open(former.dataDirectory)) {
+            NodeStore.create(target.dataDirectory, List.of(store.loadNetwork(1)));
+        }
+        SharedSettings targetSettings = configureSettings(target, Identity.generate());
+        MovedLedgerTest.moveNetwork(target);
+        setValue(target, 1, "report_only");
+        target.stop();
+        former.start();
+        former.replication.sharedSettings().observeGeneration(targetSettings.getGeneration());
+        setValue(former, 3, "enforce");
+        former.stop();
+
+        SharedSettings returned = configureSettings(former, identity);
+        MovedLedgerTest.moveNetwork(former);
+        assertThat(returned.isLost(1)).isTrue();
+        assertThat(returned.isLost(3)).isFalse();
     }
 
     @Test

@@ -9,19 +9,20 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Set;
 import org.hopproof.net.Clock;
+import org.hopproof.net.FileTrees;
 import org.hopproof.net.KnownIssue;
 import org.hopproof.net.WallClock;
 import org.hopproof.prover.ProverFixture.TestHost;
 import org.hopproof.prover.replication.Replicator;
 import org.hopproof.prover.replication.SharedSettings;
+import org.hopproof.prover.store.SecretsRequest;
 import org.junit.jupiter.api.Test;
 
-/** Known cases in which a host enforces a mode that a later change has replaced. */
+/** No host enforces a mode that a later change has replaced. */
 class StaleSettingsTest extends StandbyTestBase {
     private static final String KEY = "mode";
 
     @Test
-    @KnownIssue
     void laterChangeDuringALogOutageWinsAgainstAClockThatIsAhead() throws IOException {
         first.stop();
         startWithClock(first, new WallClock(() -> System.currentTimeMillis() + 3_600_000));
@@ -55,7 +56,6 @@ class StaleSettingsTest extends StandbyTestBase {
 
     /** The log holds the generation of the change, so the host could tell that its settings are behind. */
     @Test
-    @KnownIssue
     void hostThatIsCutOffFromItsPartnerStopsTrustingItsReplacedMode() throws IOException {
         setMode(first, "enforce");
         waitUntil(() -> "enforce".equals(findTrustedMode(second)));
@@ -66,6 +66,83 @@ class StaleSettingsTest extends StandbyTestBase {
         waitUntil(() -> second.group.isServingAny());
 
         assertThat(findTrustedMode(second)).as("the mode").isNotEqualTo("enforce");
+    }
+
+    @Test
+    void runningHostOnlyReportsFromAMissedChangeUntilItHasIt() throws IOException {
+        setMode(first, "enforce");
+        waitUntil(() -> "enforce".equals(findTrustedMode(second)));
+        setPartitioned(true);
+        setMode(first, "report_only");
+        waitUntil(() -> findTrustedMode(second) == null);
+        assertThat(findTrustedMode(first)).isEqualTo("report_only");
+
+        setPartitioned(false);
+        waitUntil(() -> "report_only".equals(findTrustedMode(second)));
+    }
+
+    /** A directory at the file's path makes its write fail, as a full disk does. */
+    @Test
+    void hostThatCannotWriteStopsTrustingItsReplacedMode() throws IOException {
+        setMode(first, "enforce");
+        waitUntilMarkersAreExchanged();
+        Path file = second.dataDirectory.resolve(SharedSettings.FILE_NAME);
+        Files.delete(file);
+        Files.createDirectories(file.resolve("blocking"));
+        setMode(first, "report_only");
+        waitUntil(() -> findTrustedMode(second) == null);
+
+        FileTrees.delete(file);
+        waitUntil(() -> "report_only".equals(findTrustedMode(second)));
+    }
+
+    @Test
+    void missedChangeOutlastsTheRemovalOfItsHostAndARestartUntilAModeIsSet() throws IOException {
+        setMode(first, "enforce");
+        waitUntilMarkersAreExchanged();
+        setPartitioned(true);
+        setMode(second, "report_only");
+        waitUntil(() -> findTrustedMode(first) == null);
+        second.stop();
+        submitRequest(first, SecretsRequest.removeHost(second.fingerprint));
+        waitUntil(() -> new SharedSettings(first.dataDirectory, Clock.SYSTEM).isLost(1));
+        first.stop();
+        startWithClock(first, Clock.SYSTEM);
+        assertThat(findTrustedMode(first)).isNull();
+
+        setMode(first, "enforce");
+        first.stop();
+        startWithClock(first, Clock.SYSTEM);
+        assertThat(findTrustedMode(first)).isEqualTo("enforce");
+    }
+
+    @Test
+    void hostThatHasEveryChangeKeepsItsModeWhileItsPartnerIsDown() throws IOException {
+        setMode(first, "enforce");
+        waitUntil(() -> first.group.countUnreplicated() == 0);
+        second.stop();
+        first.stop();
+        startWithClock(first, Clock.SYSTEM);
+
+        assertThat(findTrustedMode(first)).isEqualTo("enforce");
+    }
+
+    @Test
+    void twoHostsThatEachMissedAChangeRecoverTogether() throws IOException {
+        setPartitioned(true);
+        setMode(first, "enforce");
+        waitUntil(() -> second.replication.sharedSettings().isLost(1));
+        second.group.getSettingsCoordinator().prepareChange(second.getProver(1));
+        second.replication.sharedSettings().changeValues(1, Set.of(), values -> values.put("limit", "1"));
+        waitUntil(() -> first.replication.sharedSettings().isLost(1));
+
+        setPartitioned(false);
+        waitUntil(() -> "enforce".equals(findTrustedMode(first)) && "enforce".equals(findTrustedMode(second)));
+    }
+
+    private void waitUntilMarkersAreExchanged() {
+        SharedSettings firstSettings = first.replication.sharedSettings();
+        waitUntil(() -> firstSettings.includesGeneration(1, second.fingerprint, firstSettings.getGeneration()));
     }
 
     /** Returns null if the host has no mode, or has marked its settings as lost. */

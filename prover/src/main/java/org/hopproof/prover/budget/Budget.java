@@ -191,6 +191,18 @@ public final class Budget {
         }
     }
 
+    /** Makes {@code localHost} pay out its share among {@code hosts}, which are none if it has no standby. */
+    public void assignShare(Fingerprint localHost, List<Fingerprint> previousHosts, List<Fingerprint> hosts) {
+        List<Fingerprint> remainingHosts =
+                previousHosts.stream().filter(hosts::contains).toList();
+        int remainingSlot = remainingHosts.indexOf(localHost);
+        if (remainingSlot >= 0 && remainingHosts.size() < previousHosts.size()) {
+            // This host may have missed a removal, which a later addition hides from the count.
+            setShare(remainingSlot, remainingHosts.size());
+        }
+        setShare(Math.max(0, hosts.indexOf(localHost)), Math.max(1, hosts.size()));
+    }
+
     /** Makes this host pay out the share of slot {@code hostSlot} among {@code hostCount} hosts of the network. */
     public void setShare(int hostSlot, int hostCount) {
         if (hostSlot < 0 || hostSlot >= hostCount) {

@@ -106,9 +106,9 @@ public final class MoveFile {
                 response -> Binary.readFixed(response, response.readableBytes())));
         if (fetchedSettings.length == 0) {
             // Version 0.3.0 sends its settings only to a host that is listed, and logs no generation to compare with.
-            settings.markLost(asns, 0);
+            settings.markLost(asns);
         } else {
-            settings.mergeFetched(fetchedSettings, asns);
+            settings.mergeFetched(fetchedSettings, client.getReplica().fingerprint(), asns);
         }
     }
 

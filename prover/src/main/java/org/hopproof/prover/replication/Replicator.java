@@ -122,6 +122,7 @@ public final class Replicator implements AutoCloseable {
         admissionFile = new AdmissionFile(settings.rejoinFile().resolveSibling(AdmissionFile.FILE_NAME));
         rejoin = Files.exists(settings.rejoinFile()) ? RejoinFile.load(settings.rejoinFile()) : null;
         table.setChangeListener(this::queuePoll);
+        settings.sharedSettings().addListener(asn -> queuePoll());
         thread.scheduleWithFixedDelay(
                 TaskGuard.guardTask(this::pollPartners), 0, POLL_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
     }
@@ -154,6 +155,7 @@ public final class Replicator implements AutoCloseable {
             updateRejoinFile(partners);
             updateListener();
             admissionFile.updateKeys(mirror.getView().directory(), table.getLocalAsns(), local::getNetwork);
+            settings.sharedSettings().saveIfUnsaved();
             lastFailure = "";
         } catch (IOException | RuntimeException e) {
             if (!lastFailure.equals(e.toString())) {
@@ -277,7 +279,8 @@ public final class Replicator implements AutoCloseable {
     private byte[] mergeSettings(Fingerprint client, byte[] message) {
         Partner partner = table.findPartner(client);
         try {
-            return settings.sharedSettings().handleMessage(message, partner == null ? Set.of() : partner.sharedAsns);
+            return settings.sharedSettings()
+                    .handleMessage(message, client, partner == null ? Set.of() : partner.sharedAsns);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

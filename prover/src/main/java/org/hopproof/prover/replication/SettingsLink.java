@@ -22,11 +22,14 @@ final class SettingsLink {
     private static final Logger LOGGER = LoggerFactory.getLogger(SettingsLink.class);
     private static final long RETRY_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+    /** Each response has the partner's clock, which may drift or be stepped. */
+    private static final long CLOCK_INTERVAL_NANOS = TimeUnit.MINUTES.toNanos(1);
+
     private final Partner partner;
     private final RpcClient client;
     private final Executor thread;
     private long nextCallNanos = System.nanoTime();
-    private long nextFetchNanos = System.nanoTime();
+    private long lastFetchNanos = System.nanoTime() - CLOCK_INTERVAL_NANOS;
     private int restartCount;
     private boolean isCalling;
     private boolean hasFailed;
@@ -49,13 +52,12 @@ final class SettingsLink {
         }
         Map<Integer, Snapshot> snapshots = settings.findUnconfirmed(partner);
         if (snapshots.isEmpty()) {
-            fetchIfLost(settings);
+            fetchIfDue(settings);
             return;
         }
-        byte[] message = SharedSettings.encodeNetworks(snapshots);
         int restartCountAtCall = restartCount;
         isCalling = true;
-        client.call(Method.MERGE_SETTINGS, message, response -> true)
+        exchangeSettings(settings, snapshots)
                 .whenCompleteAsync(
                         (unused, failure) -> {
                             isCalling = false;
@@ -70,23 +72,31 @@ final class SettingsLink {
                         thread);
     }
 
-    private void fetchIfLost(SharedSettings settings) {
-        if (System.nanoTime() - nextFetchNanos >= 0 && settings.isAnyLost(partner.sharedAsns)) {
-            nextFetchNanos = System.nanoTime() + RETRY_DELAY_NANOS;
+    private void fetchIfDue(SharedSettings settings) {
+        long elapsedNanos = System.nanoTime() - lastFetchNanos;
+        if (partner.hasCurrentFormat()
+                && (elapsedNanos >= CLOCK_INTERVAL_NANOS
+                        || (elapsedNanos >= RETRY_DELAY_NANOS && settings.isAnyLost(partner.sharedAsns)))) {
+            lastFetchNanos = System.nanoTime();
             fetchSettings(settings);
         }
     }
 
     /** Completes once the partner's settings are merged. May be called on any thread. */
     CompletableFuture<Void> fetchSettings(SharedSettings settings) {
+        return exchangeSettings(settings, Map.of());
+    }
+
+    private CompletableFuture<Void> exchangeSettings(SharedSettings settings, Map<Integer, Snapshot> snapshots) {
         return client.call(
                         Method.MERGE_SETTINGS,
-                        SharedSettings.encodeNetworks(Map.of()),
+                        settings.encodeMessage(snapshots, partner),
                         response -> Binary.readFixed(response, response.readableBytes()))
                 .thenAcceptAsync(
                         response -> {
                             try {
-                                settings.mergeFetched(response, partner.sharedAsns);
+                                settings.mergeFetched(
+                                        response, partner.getHost().fingerprint(), partner.sharedAsns);
                             } catch (IOException e) {
                                 throw new UncheckedIOException(e);
                             }

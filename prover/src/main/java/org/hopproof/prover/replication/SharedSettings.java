@@ -1,11 +1,11 @@
 package org.hopproof.prover.replication;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
@@ -18,15 +18,19 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BinaryOperator;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.hopproof.core.BadInputException;
 import org.hopproof.core.path.Asn;
 import org.hopproof.net.Clock;
 import org.hopproof.net.DurableFiles;
+import org.hopproof.net.Fingerprint;
 import org.hopproof.net.Json;
 import org.jspecify.annotations.Nullable;
 
@@ -35,8 +39,8 @@ import org.jspecify.annotations.Nullable;
  * hosts merge key by key and the later change wins, so changes on two hosts that cannot reach each other are both kept,
  * and an old copy undoes nothing. Thread-safe; reads take no lock.
  *
- * <p>The <b>generation</b> is the time of the latest change in seconds, and a host dates no two changes in one second. The log holds each host's, so a host
- * can detect an old file, and can date a change after those of hosts that it cannot reach.
+ * <p>The log holds each host's {@linkplain Generations generation}, and a host dates no two changes in one second. A
+ * network's values are <b>lost</b> while a host's marker in them is behind a generation that the log has shown.
  */
 public final class SharedSettings {
     public static final String FILE_NAME = "settings.json";
@@ -49,18 +53,24 @@ public final class SharedSettings {
     /** A host that returns with a disk older than this can bring back a deleted key. */
     private static final long DELETION_RETENTION_MILLIS = Duration.ofDays(365).toMillis();
 
-    /** The time of generation 0. */
-    private static final long GENERATION_START_MILLIS =
-            Instant.parse("2025-01-01T00:00:00Z").toEpochMilli();
-
     private static final BinaryOperator<Entry> SELECT_LATER = BinaryOperator.maxBy(
             Comparator.comparingLong(Entry::changedMillis).thenComparing(entry -> Objects.toString(entry.value(), "")));
 
     /** A deleted key has no {@code value}. */
     public record Entry(long changedMillis, @Nullable String value) {}
 
-    /** The content of a message to another host. */
-    record Document(int version, Map<Long, Map<String, Entry>> networks) {}
+    /**
+     * The content of a message to another host, and of its response.
+     *
+     * @param wallMillis the sender's clock; null from and to version 0.3.0, which responds with nothing
+     * @param lostNetworks in a response, those of {@code networks} that are lost at the sender
+     */
+    @JsonInclude(JsonInclude.Include.NON_NULL)
+    record Document(
+            int version,
+            Map<Long, Map<String, Entry>> networks,
+            @Nullable Long wallMillis,
+            @Nullable Set<Long> lostNetworks) {}
 
     /** The content of the file, and of a backup. */
     record StoredDocument(
@@ -68,7 +78,7 @@ public final class SharedSettings {
             Map<Long, Map<String, Entry>> networks,
             long generation,
             @Nullable Set<Long> lostNetworks,
-            @Nullable Map<Long, Long> backupGenerations) {
+            @Nullable List<Requirement> requirements) {
         Set<Integer> getLostAsns() {
             return lostNetworks == null
                     ? Set.of()
@@ -76,22 +86,41 @@ public final class SharedSettings {
         }
     }
 
-    /** {@code revision} counts the changes since this process started, from 1. */
-    record Snapshot(long revision, Map<String, Entry> entries) {}
+    /** The values of network {@code asn} are lost until their marker of {@code host} reaches {@code generation}. */
+    record Requirement(long asn, Fingerprint host, long generation) {}
 
-    private static final Snapshot EMPTY = new Snapshot(0, Map.of());
+    /**
+     * @param revision counts the changes since this process started, from 1
+     * @param valueRevision that of the last change of more than markers
+     */
+    record Snapshot(long revision, long valueRevision, Map<String, Entry> entries) {}
+
+    private static final Snapshot EMPTY = new Snapshot(0, 0, Map.of());
 
     private final Path file;
     private final Clock clock;
     private final Map<Integer, Snapshot> networks = new ConcurrentHashMap<>();
     private final List<IntConsumer> listeners = new CopyOnWriteArrayList<>();
 
-    /** For each network restored from a backup of it alone, the generation of the host that wrote the backup. */
-    private final Map<Long, Long> backupGenerations = new TreeMap<>();
+    /** The generations that the log has shown, by ASN and host. Written without the lock, which a hung disk holds. */
+    private final Map<Integer, Map<Fingerprint, Long>> requiredGenerations = new ConcurrentHashMap<>();
 
+    /** Whether a requirement or a marker is in effect that the file lacks. */
+    private final AtomicBoolean isUnsaved = new AtomicBoolean();
+
+    /** Each other host's wall clock minus this one's monotonic clock, at its last message. */
+    private final Map<Fingerprint, Long> clockOffsetMillis = new ConcurrentHashMap<>();
+
+    /** The networks that may lack a change of which the log shows nothing. */
     private volatile Set<Integer> lostAsns = Set.of();
+
     private volatile long generation;
-    private long observedGeneration;
+    private long observedMillis;
+
+    /** Null unless a node runs on these settings. */
+    private @Nullable Fingerprint localHost;
+
+    private Set<Integer> localAsns = Set.of();
 
     public SharedSettings(Path dataDirectory, Clock clock) throws IOException {
         file = dataDirectory.resolve(FILE_NAME);
@@ -100,16 +129,28 @@ public final class SharedSettings {
             try {
                 StoredDocument stored = Json.readFile(Json.MAPPER, file, StoredDocument.class);
                 checkNetworks(stored.version(), FILE_VERSION, stored.networks())
-                        .forEach((asn, entries) -> networks.put(Asn.fromLong(asn), new Snapshot(1, entries)));
+                        .forEach((asn, entries) -> networks.put(Asn.fromLong(asn), new Snapshot(1, 1, entries)));
                 lostAsns = stored.getLostAsns();
                 generation = stored.version() == 1 ? computeGeneration(networks.values()) : stored.generation();
-                backupGenerations.putAll(Objects.requireNonNullElse(stored.backupGenerations(), Map.of()));
+                addRequirements(stored);
             } catch (BadInputException e) {
                 throw new BadInputException(
                         e.getMessage() + "; move " + file + " away to start with a standby's settings or without any",
                         e);
             }
         }
+    }
+
+    private void addRequirements(StoredDocument stored) {
+        for (Requirement requirement : Objects.requireNonNullElse(stored.requirements(), List.<Requirement>of())) {
+            addRequirement(Asn.fromLong(requirement.asn()), requirement.host(), requirement.generation());
+        }
+    }
+
+    private void addRequirement(int asn, Fingerprint host, long loggedGeneration) {
+        requiredGenerations
+                .computeIfAbsent(asn, key -> new ConcurrentHashMap<>())
+                .merge(host, loggedGeneration, Math::max);
     }
 
     private static Map<Long, Map<String, Entry>> checkNetworks(
@@ -133,7 +174,7 @@ public final class SharedSettings {
     public Map<String, String> getValues(int asn) {
         Map<String, String> values = new TreeMap<>();
         getSnapshot(asn).entries().forEach((key, entry) -> {
-            if (entry.value() != null) {
+            if (entry.value() != null && !Generations.isMarker(key)) {
                 values.put(key, entry.value());
             }
         });
@@ -149,50 +190,140 @@ public final class SharedSettings {
         return networks.getOrDefault(asn, EMPTY);
     }
 
-    /** Returns whether the network's values may lack an acknowledged change, as after an old disk. */
+    /** Returns whether the network's values may lack an acknowledged change, as after an old disk or in a partition. */
     public boolean isLost(int asn) {
-        return lostAsns.contains(asn);
+        return lostAsns.contains(asn)
+                || !findUnmetRequirements(asn, getSnapshot(asn)).isEmpty();
+    }
+
+    private Map<Fingerprint, Long> findUnmetRequirements(int asn, Snapshot snapshot) {
+        Map<Fingerprint, Long> unmet = new HashMap<>(requiredGenerations.getOrDefault(asn, Map.of()));
+        unmet.entrySet()
+                .removeIf(entry -> Generations.readMarker(snapshot.entries(), entry.getKey()) >= entry.getValue());
+        return unmet;
+    }
+
+    /** Returns whether the network's values include all that {@code host} had at {@code hostGeneration}. */
+    public boolean includesGeneration(int asn, Fingerprint host, long hostGeneration) {
+        return Generations.readMarker(getSnapshot(asn).entries(), host) >= hostGeneration;
+    }
+
+    /**
+     * Makes the network's values lost until they {@linkplain #includesGeneration include} a generation that the log
+     * shows. That takes effect at once, and is saved by the next write. Never blocks.
+     */
+    public void requireGeneration(int asn, Fingerprint host, long loggedGeneration) {
+        boolean isRequired = requiredGenerations.getOrDefault(asn, Map.of()).getOrDefault(host, 0L) >= loggedGeneration;
+        if (!isRequired && !includesGeneration(asn, host, loggedGeneration)) {
+            addRequirement(asn, host, loggedGeneration);
+            isUnsaved.set(true);
+            notifyListeners(List.of(asn));
+        }
+    }
+
+    void saveIfUnsaved() throws IOException {
+        if (isUnsaved.get()) {
+            mergeEntries(Map.of(), Set.of());
+        }
     }
 
     public long getGeneration() {
         return generation;
     }
 
-    /**
-     * Returns the generation of its former host that the values of a moving network are known to have reached.
-     *
-     * @param isNewHost whether the log lacks this host, so that {@link #getGeneration} is that of the host it replaces
-     */
-    public synchronized long getMovedGeneration(int asn, boolean isNewHost) {
-        return Math.max(isNewHost ? generation : 0, backupGenerations.getOrDefault(Asn.toLong(asn), generation));
-    }
-
     private static long computeGeneration(Collection<Snapshot> snapshots) {
         return snapshots.stream()
-                .flatMap(snapshot -> snapshot.entries().values().stream())
-                .mapToLong(
-                        entry -> Math.min(Integer.MAX_VALUE, (entry.changedMillis() - GENERATION_START_MILLIS) / 1000))
+                .mapToLong(snapshot -> Generations.computeLatestGeneration(snapshot.entries()))
                 .reduce(0, Math::max);
+    }
+
+    /**
+     * Compares the file with the log, and from then on keeps the marker of {@code host} current in each of its networks.
+     * All that takes effect even if the write fails.
+     *
+     * @param loggedGenerations for each of the host's networks, the generation of each of its hosts
+     * @param ownGeneration the logged generation of {@code host}
+     * @param minGeneration at least that, and those of the hosts that it replaces
+     */
+    public synchronized void start(
+            Fingerprint host,
+            Map<Integer, Map<Fingerprint, Long>> loggedGenerations,
+            long ownGeneration,
+            long minGeneration)
+            throws IOException {
+        localHost = host;
+        localAsns = Set.copyOf(loggedGenerations.keySet());
+        Map<Long, Map<String, Entry>> markers = new HashMap<>();
+        loggedGenerations.forEach((asn, byHost) -> byHost.forEach((other, logged) -> {
+            Map<String, Entry> entries = getSnapshot(asn).entries();
+            if (logged > 0
+                    && Generations.readMarker(entries, other) == 0
+                    && logged == Generations.computeLatestGeneration(entries)) {
+                // A host that these entries have never heard from has logged only what it had copied of them.
+                markers.computeIfAbsent(Asn.toLong(asn), key -> new HashMap<>())
+                        .putAll(Generations.createMarker(other, logged));
+            } else if (!other.equals(host) || !isOwnMarkerBehind(asn, getSnapshot(asn))) {
+                // The exception is a file that already waits for what it lacks, and has all later changes.
+                requireGeneration(asn, other, logged);
+            }
+        }));
+        if (generation < ownGeneration) {
+            // Also for a network that the log does not bind to this host now, as after a second admission.
+            localAsns.forEach(asn -> requireGeneration(asn, host, ownGeneration));
+        }
+        generation = Math.max(generation, minGeneration);
+        Map<Integer, Snapshot> changed = computeSnapshots(markers);
+        addOwnMarkers(changed, generation);
+        networks.putAll(changed);
+        if (!changed.isEmpty()) {
+            isUnsaved.set(true);
+        }
+        saveIfUnsaved();
+    }
+
+    private boolean isOwnMarkerBehind(int asn, Snapshot snapshot) {
+        return findUnmetRequirements(asn, snapshot).containsKey(localHost);
+    }
+
+    /** Adds this host's marker to {@code changed}, except for networks that lack what it had before an old disk. */
+    private void addOwnMarkers(Map<Integer, Snapshot> changed, long newGeneration) {
+        Fingerprint host = localHost;
+        if (host == null || newGeneration == 0) {
+            return;
+        }
+        for (int asn : localAsns) {
+            Snapshot snapshot = changed.getOrDefault(asn, getSnapshot(asn));
+            if (Generations.readMarker(snapshot.entries(), host) < newGeneration && !isOwnMarkerBehind(asn, snapshot)) {
+                changed.put(asn, mergeSnapshot(snapshot, Generations.createMarker(host, newGeneration)));
+            }
+        }
     }
 
     /** Dates this host's next changes after all that a host had saved at {@code otherGeneration}. */
     public synchronized void observeGeneration(long otherGeneration) {
-        observedGeneration = Math.max(observedGeneration, otherGeneration);
-    }
-
-    private static long computeTimeAfter(long generation) {
-        return GENERATION_START_MILLIS + (generation + 1) * 1000;
+        observedMillis = Math.max(observedMillis, Generations.computeStartMillis(otherGeneration + 1));
     }
 
     /**
-     * Marks the values of {@code asns} as lost. That takes effect even if the write fails, which then leaves the
-     * generation below {@code loggedGeneration} for the next start.
+     * Dates this host's next changes after the present time of {@code host}, as extrapolated from its last message. All
+     * hosts thus date by the fastest clock, also while they reach neither each other nor the log.
      */
-    public synchronized void markLost(Collection<Integer> asns, long loggedGeneration) throws IOException {
+    public synchronized void observeClock(Fingerprint host) {
+        Long offsetMillis = clockOffsetMillis.get(host);
+        if (offsetMillis != null) {
+            observedMillis = Math.max(observedMillis, getMonotonicMillis() + offsetMillis);
+        }
+    }
+
+    private long getMonotonicMillis() {
+        return TimeUnit.NANOSECONDS.toMillis(clock.getMonotonicNanos());
+    }
+
+    /** Marks the values of {@code asns} as lost until a host sends them. That takes effect even if the write fails. */
+    public synchronized void markLost(Collection<Integer> asns) throws IOException {
         lostAsns = Stream.concat(lostAsns.stream(), asns.stream()).collect(Collectors.toSet());
-        generation = Math.max(generation, loggedGeneration);
         notifyListeners(asns);
-        DurableFiles.writeSecret(file, encodeStored(networks, generation, lostAsns, backupGenerations));
+        saveState(Map.of(), generation, lostAsns);
     }
 
     /**
@@ -201,67 +332,89 @@ public final class SharedSettings {
      */
     public synchronized void changeValues(int asn, Set<String> assignedKeys, Consumer<Map<String, String>> editor)
             throws IOException {
-        mergeEntries(computeChanges(asn, assignedKeys, editor), Set.of());
+        mergeEntries(Map.of(Asn.toLong(asn), computeChanges(asn, assignedKeys, editor)), Set.of());
     }
 
     /** Like {@link #changeValues}, for a change by which the operator accepts the values, so that they are not lost. */
     public synchronized void confirmValues(int asn, Set<String> assignedKeys, Consumer<Map<String, String>> editor)
             throws IOException {
-        mergeEntries(computeChanges(asn, assignedKeys, editor), Set.of(asn));
+        Map<String, Entry> changes = computeChanges(asn, assignedKeys, editor);
+        findUnmetRequirements(asn, getSnapshot(asn))
+                .forEach((host, required) -> changes.putAll(Generations.createMarker(host, required)));
+        mergeEntries(Map.of(Asn.toLong(asn), changes), Set.of(asn));
     }
 
-    private Map<Long, Map<String, Entry>> computeChanges(
-            int asn, Set<String> assignedKeys, Consumer<Map<String, String>> editor) {
+    private Map<String, Entry> computeChanges(int asn, Set<String> assignedKeys, Consumer<Map<String, String>> editor) {
         Map<String, String> oldValues = getValues(asn);
         Map<String, String> values = getValues(asn);
         editor.accept(values);
+        long minMillis = Math.max(Generations.computeStartMillis(generation + 1), observedMillis);
         long changedMillis = getSnapshot(asn).entries().values().stream()
                 .mapToLong(entry -> entry.changedMillis() + 1)
-                .reduce(
-                        Math.max(computeTimeAfter(Math.max(generation, observedGeneration)), clock.getWallMillis()),
-                        Math::max);
+                .reduce(Math.max(minMillis, clock.getWallMillis()), Math::max);
         Map<String, Entry> changes = new HashMap<>();
         Stream.of(oldValues.keySet(), values.keySet(), assignedKeys)
                 .flatMap(Set::stream)
                 .filter(key -> assignedKeys.contains(key) || !Objects.equals(oldValues.get(key), values.get(key)))
                 .forEach(key -> changes.put(key, new Entry(changedMillis, values.get(key))));
-        return Map.of(Asn.toLong(asn), changes);
+        return changes;
     }
 
-    /** @param confirmedAsns the networks whose values are then no longer lost */
+    /** @param confirmedAsns the networks that then leave {@link #lostAsns} */
     private synchronized void mergeEntries(Map<Long, Map<String, Entry>> changes, Set<Integer> confirmedAsns)
             throws IOException {
         Map<Integer, Snapshot> changed = computeSnapshots(changes);
         long newGeneration = Math.max(generation, computeGeneration(changed.values()));
         Set<Integer> stillLost = new HashSet<>(lostAsns);
-        if (stillLost.removeAll(confirmedAsns) || !changed.isEmpty()) {
+        if (stillLost.removeAll(confirmedAsns) || !changed.isEmpty() || isUnsaved.get()) {
+            addOwnMarkers(changed, newGeneration);
             saveState(changed, newGeneration, stillLost);
         }
     }
 
     /** Returns the snapshots that {@code changes} alter. */
     private Map<Integer, Snapshot> computeSnapshots(Map<Long, Map<String, Entry>> changes) {
-        long oldestDeletionMillis = clock.getWallMillis() - DELETION_RETENTION_MILLIS;
         Map<Integer, Snapshot> changed = new HashMap<>();
         changes.forEach((asn, entries) -> {
             Snapshot old = getSnapshot(Asn.fromLong(asn));
-            Map<String, Entry> merged = new TreeMap<>(old.entries());
-            entries.forEach((key, entry) -> merged.merge(key, entry, SELECT_LATER));
-            merged.values().removeIf(entry -> entry.value() == null && entry.changedMillis() < oldestDeletionMillis);
-            if (!merged.equals(old.entries())) {
-                changed.put(Asn.fromLong(asn), new Snapshot(old.revision() + 1, merged));
+            Snapshot merged = mergeSnapshot(old, entries);
+            if (!merged.entries().equals(old.entries())) {
+                changed.put(Asn.fromLong(asn), merged);
             }
         });
         return changed;
+    }
+
+    private Snapshot mergeSnapshot(Snapshot old, Map<String, Entry> entries) {
+        long oldestDeletionMillis = clock.getWallMillis() - DELETION_RETENTION_MILLIS;
+        Map<String, Entry> merged = new TreeMap<>(old.entries());
+        entries.forEach((key, entry) -> merged.merge(key, entry, SELECT_LATER));
+        merged.values().removeIf(entry -> entry.value() == null && entry.changedMillis() < oldestDeletionMillis);
+        boolean changesValues = entries.keySet().stream()
+                .anyMatch(key -> !Generations.isMarker(key)
+                        && !Objects.equals(merged.get(key), old.entries().get(key)));
+        return new Snapshot(old.revision() + 1, changesValues ? old.revision() + 1 : old.valueRevision(), merged);
     }
 
     private void saveState(Map<Integer, Snapshot> changed, long newGeneration, Set<Integer> newLostAsns)
             throws IOException {
         Map<Integer, Snapshot> all = new HashMap<>(networks);
         all.putAll(changed);
-        DurableFiles.writeSecret(file, encodeStored(all, newGeneration, newLostAsns, backupGenerations));
-        Set<Integer> affectedAsns = new HashSet<>(changed.keySet());
-        lostAsns.stream().filter(asn -> !newLostAsns.contains(asn)).forEach(affectedAsns::add);
+        boolean wasUnsaved = isUnsaved.getAndSet(false);
+        try {
+            DurableFiles.writeSecret(file, encodeStored(all, newGeneration, newLostAsns, asn -> true));
+        } catch (IOException e) {
+            isUnsaved.compareAndSet(false, wasUnsaved);
+            throw e;
+        }
+        // A network with any requirement may have met it just now.
+        List<Integer> affectedAsns = Stream.concat(changed.keySet().stream(), lostAsns.stream())
+                .filter(asn -> lostAsns.contains(asn)
+                        || requiredGenerations.containsKey(asn)
+                        || all.getOrDefault(asn, EMPTY).valueRevision()
+                                != getSnapshot(asn).valueRevision())
+                .distinct()
+                .toList();
         networks.putAll(changed);
         lostAsns = newLostAsns;
         generation = newGeneration;
@@ -278,20 +431,28 @@ public final class SharedSettings {
         return entries;
     }
 
-    private static byte[] encodeStored(
-            Map<Integer, Snapshot> snapshots, long generation, Set<Integer> lostAsns, Map<Long, Long> backupGenerations)
+    private byte[] encodeStored(
+            Map<Integer, Snapshot> snapshots,
+            long newGeneration,
+            Set<Integer> newLostAsns,
+            Predicate<Integer> isSelected)
             throws IOException {
-        Set<Long> lostNetworks = lostAsns.stream().map(Asn::toLong).collect(Collectors.toSet());
+        Map<Long, Map<String, Entry>> entries = mapEntries(snapshots);
+        entries.keySet().removeIf(asn -> !isSelected.test(Asn.fromLong(asn)));
+        Set<Long> lostNetworks =
+                newLostAsns.stream().filter(isSelected).map(Asn::toLong).collect(Collectors.toSet());
+        List<Requirement> requirements = requiredGenerations.keySet().stream()
+                .filter(isSelected)
+                .flatMap(asn -> findUnmetRequirements(asn, snapshots.getOrDefault(asn, EMPTY)).entrySet().stream()
+                        .map(unmet -> new Requirement(Asn.toLong(asn), unmet.getKey(), unmet.getValue())))
+                .toList();
         return Json.MAPPER.writeValueAsBytes(
-                new StoredDocument(FILE_VERSION, mapEntries(snapshots), generation, lostNetworks, backupGenerations));
+                new StoredDocument(FILE_VERSION, entries, newGeneration, lostNetworks, requirements));
     }
 
     /** Returns all that is stored about {@code asns}, for {@link #restoreBackup}. */
     public synchronized byte[] encodeBackup(Set<Integer> asns) throws IOException {
-        Map<Integer, Snapshot> selected = new HashMap<>(networks);
-        selected.keySet().retainAll(asns);
-        return encodeStored(
-                selected, generation, lostAsns.stream().filter(asns::contains).collect(Collectors.toSet()), Map.of());
+        return encodeStored(networks, generation, lostAsns, asns::contains);
     }
 
     /**
@@ -303,7 +464,7 @@ public final class SharedSettings {
     public synchronized void restoreBackup(byte @Nullable [] backup, Set<Integer> asns, boolean isWholeHost)
             throws IOException {
         if (backup == null) {
-            markLost(asns.stream().filter(asn -> !networks.containsKey(asn)).toList(), 0);
+            markLost(asns.stream().filter(asn -> !networks.containsKey(asn)).toList());
             return;
         }
         StoredDocument stored = Json.MAPPER.readValue(backup, StoredDocument.class);
@@ -311,77 +472,104 @@ public final class SharedSettings {
         Set<Integer> newLostAsns = new HashSet<>(lostAsns);
         newLostAsns.removeIf(asn -> isNewer && asns.contains(asn));
         newLostAsns.addAll(stored.getLostAsns());
-        if (isNewer) {
-            asns.forEach(asn -> backupGenerations.remove(Asn.toLong(asn)));
-        } else if (!isWholeHost) {
-            asns.forEach(asn -> backupGenerations.merge(Asn.toLong(asn), stored.generation(), Math::max));
-        }
+        addRequirements(stored);
         saveState(
                 computeSnapshots(checkNetworks(stored.version(), FILE_VERSION, stored.networks())),
                 isNewer ? stored.generation() : generation,
                 newLostAsns);
     }
 
+    /** Returns a message that version 0.3.0 reads too. One without networks is a fetch. */
     static byte[] encodeNetworks(Map<Integer, Snapshot> snapshots) {
-        return Json.MAPPER
-                .valueToTree(new Document(MESSAGE_VERSION, mapEntries(snapshots)))
-                .toString()
-                .getBytes(StandardCharsets.UTF_8);
+        return encodeDocument(new Document(MESSAGE_VERSION, mapEntries(snapshots), null, null));
+    }
+
+    /** Like {@link #encodeNetworks}, with this host's clock if {@code partner} reads it. */
+    byte[] encodeMessage(Map<Integer, Snapshot> snapshots, Partner partner) {
+        Long wallMillis = partner.hasCurrentFormat() ? clock.getWallMillis() : null;
+        return encodeDocument(new Document(MESSAGE_VERSION, mapEntries(snapshots), wallMillis, null));
+    }
+
+    private static byte[] encodeDocument(Document document) {
+        return Json.MAPPER.valueToTree(document).toString().getBytes(StandardCharsets.UTF_8);
     }
 
     /**
-     * Merges what {@link #encodeNetworks} wrote on another host, which may speak for {@code sharedAsns} only. A message
-     * without networks is a fetch, whose response has each shared network that is not lost. Other responses are empty.
+     * Merges a message of {@code sender}, which may speak for {@code sharedAsns} only. The response has the networks of
+     * the message, so that the sender gets this host's new markers with the confirmation, or all for a fetch.
      */
-    byte[] handleMessage(byte[] message, Set<Integer> sharedAsns) throws IOException {
-        Map<Long, Map<String, Entry>> changes = decodeNetworks(message);
-        if (changes.isEmpty()) {
-            return encodeNetworks(sharedAsns.stream()
-                    .filter(asn -> !isLost(asn))
-                    .collect(Collectors.toMap(asn -> asn, this::getSnapshot)));
-        }
-        for (long asn : changes.keySet()) {
-            if (!sharedAsns.contains(Asn.fromLong(asn))) {
-                throw new IOException("the sender of the settings is not known as a host of AS" + asn);
+    byte[] handleMessage(byte[] message, Fingerprint sender, Set<Integer> sharedAsns) throws IOException {
+        Document document = decodeDocument(message, sender);
+        Set<Integer> asns =
+                document.networks().keySet().stream().map(Asn::fromLong).collect(Collectors.toSet());
+        for (int asn : asns) {
+            if (!sharedAsns.contains(asn)) {
+                throw new IOException("the sender of the settings is not known as a host of " + Asn.format(asn));
             }
         }
-        mergeEntries(changes, Set.of());
-        return new byte[0];
+        if (!asns.isEmpty()) {
+            mergeEntries(document.networks(), Set.of());
+            if (document.wallMillis() == null) {
+                return new byte[0];
+            }
+        }
+        Set<Integer> selectedAsns = asns.isEmpty() ? sharedAsns : asns;
+        // Read before the entries, so that a network that is not listed as lost has those that ended its loss.
+        Set<Long> lostNetworks =
+                selectedAsns.stream().filter(this::isLost).map(Asn::toLong).collect(Collectors.toSet());
+        Map<Integer, Snapshot> snapshots =
+                selectedAsns.stream().collect(Collectors.toMap(asn -> asn, this::getSnapshot));
+        return encodeDocument(
+                new Document(MESSAGE_VERSION, mapEntries(snapshots), clock.getWallMillis(), lostNetworks));
     }
 
-    /** Merges the response to a fetch, which ends the loss of the networks in it. That of version 0.3.0 is empty. */
-    void mergeFetched(byte[] response, Set<Integer> sharedAsns) throws IOException {
+    /** Merges a response, which ends {@link #markLost} for the networks that are not lost at {@code sender}. */
+    void mergeFetched(byte[] response, Fingerprint sender, Set<Integer> sharedAsns) throws IOException {
         if (response.length > 0) {
-            Map<Long, Map<String, Entry>> changes = new HashMap<>(decodeNetworks(response));
+            Document document = decodeDocument(response, sender);
+            Set<Long> lostNetworks = Objects.requireNonNullElse(document.lostNetworks(), Set.of());
+            Map<Long, Map<String, Entry>> changes = new HashMap<>(document.networks());
             changes.keySet().removeIf(asn -> !sharedAsns.contains(Asn.fromLong(asn)));
-            mergeEntries(changes, changes.keySet().stream().map(Asn::fromLong).collect(Collectors.toSet()));
+            mergeEntries(
+                    changes,
+                    changes.keySet().stream()
+                            .filter(asn -> !lostNetworks.contains(asn))
+                            .map(Asn::fromLong)
+                            .collect(Collectors.toSet()));
         }
     }
 
     boolean isAnyLost(Set<Integer> asns) {
-        return lostAsns.stream().anyMatch(asns::contains);
+        return Stream.concat(lostAsns.stream(), requiredGenerations.keySet().stream())
+                .anyMatch(asn -> asns.contains(asn) && isLost(asn));
     }
 
-    private static Map<Long, Map<String, Entry>> decodeNetworks(byte[] message) throws IOException {
+    private Document decodeDocument(byte[] message, Fingerprint sender) throws IOException {
         Document document = Json.MAPPER.readValue(message, Document.class);
-        return checkNetworks(document.version(), MESSAGE_VERSION, document.networks());
+        checkNetworks(document.version(), MESSAGE_VERSION, document.networks());
+        if (document.wallMillis() != null) {
+            clockOffsetMillis.put(sender, document.wallMillis() - getMonotonicMillis());
+        }
+        return document;
     }
 
-    /** Returns the networks whose present settings {@code partner} has not confirmed. */
+    /** Returns the shared networks whose present entries, markers included, {@code partner} has not confirmed. */
     Map<Integer, Snapshot> findUnconfirmed(Partner partner) {
         Map<Integer, Snapshot> unconfirmed = new HashMap<>();
         networks.forEach((asn, snapshot) -> {
-            if (!isConfirmed(asn, partner)) {
+            if (!hasRevision(asn, partner, snapshot.revision())) {
                 unconfirmed.put(asn, snapshot);
             }
         });
         return unconfirmed;
     }
 
-    /** Returns whether {@code partner} has saved the network's present settings, or is not one of its hosts. */
+    /** Returns whether {@code partner} has saved the network's present values, or is not one of its hosts. */
     public boolean isConfirmed(int asn, Partner partner) {
-        return !partner.sharedAsns.contains(asn)
-                || partner.settingsRevisions.getOrDefault(asn, 0L)
-                        == getSnapshot(asn).revision();
+        return hasRevision(asn, partner, getSnapshot(asn).valueRevision());
+    }
+
+    private static boolean hasRevision(int asn, Partner partner, long revision) {
+        return !partner.sharedAsns.contains(asn) || partner.settingsRevisions.getOrDefault(asn, 0L) >= revision;
     }
 }
