@@ -113,14 +113,19 @@ record NodeFiles(NodeConfig config) {
      */
     Effect submitRequest(NodeStore store, int asn, SecretsRequest request, Predicate<NetworkSecrets> isApplied)
             throws IOException, InterruptedException {
-        SecretsRequest.Queued queued = store.addRequest(asn, request);
+        return waitForEffect(store, store.addRequest(asn, request), isApplied);
+    }
+
+    /** Like {@link #submitRequest}, for a request that is in the store. */
+    Effect waitForEffect(NodeStore store, SecretsRequest.Queued queued, Predicate<NetworkSecrets> isApplied)
+            throws IOException, InterruptedException {
         if (!isNodeRunning()) {
             return new Effect(false, false);
         }
         if (!isApplied.test(waitForRequest(store, queued, secrets -> true, REQUEST_TIMEOUT))) {
             throw new IOException("a change on another host of the network replaced this one; run the command again");
         }
-        return new Effect(true, store.isLastRequestReplicated(asn));
+        return new Effect(true, store.isLastRequestReplicated(queued.asn()));
     }
 
     boolean isNodeRunning() throws IOException {

@@ -3,14 +3,16 @@ package org.hopproof.cli.member;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.OptionalLong;
 import org.hopproof.core.BadInputException;
 import org.hopproof.core.path.Asn;
 import org.hopproof.gateway.client.ClientProfile;
 import org.hopproof.log.directory.NetworkKeys;
+import org.hopproof.net.DurableFiles;
 import org.hopproof.prover.store.Access;
 import org.hopproof.prover.store.Credentials;
 import org.hopproof.prover.store.NodeStore;
@@ -90,12 +92,11 @@ public final class RotateCommand {
         Path file = outputFile == null ? files.getProfileFile(access) : outputFile;
         try (NodeStore store = files.openStore()) {
             int asn = NodeFiles.selectNetwork(store, asnText).asn();
-            String credential = writeNewProfile(files, asn, file);
-            NodeFiles.Effect effect = files.submitRequest(
-                    store,
-                    asn,
-                    SecretsRequest.replaceCredential(access, credential),
-                    secrets -> secrets.authenticate(credential) == access);
+            String credential = Credentials.generate();
+            SecretsRequest.Queued queued = queueWithProfiles(
+                    files, store, asn, SecretsRequest.replaceCredential(access, credential), Map.of(file, credential));
+            NodeFiles.Effect effect =
+                    files.waitForEffect(store, queued, secrets -> secrets.authenticate(credential) == access);
             effect.printWarning(report);
             report.printReport(
                     new CredentialReport(Asn.toLong(asn), file.toString(), effect.isInEffect(), effect.isReplicated()),
@@ -103,14 +104,39 @@ public final class RotateCommand {
         }
     }
 
-    /** Called before the request, so that an unwritable file leaves the old credential in effect. */
-    private static String writeNewProfile(NodeFiles files, int asn, Path file) throws IOException {
-        if (Files.exists(file) && ClientProfile.load(file).asn() != asn) {
-            throw new BadInputException(file + " is the profile of another network; name another with --output");
+    /**
+     * Queues {@code request} and replaces the profiles of {@code credentialByFile}. They are written before the request
+     * and renamed after it, so that a failed write leaves the old credentials in effect and in their profiles.
+     */
+    private static SecretsRequest.Queued queueWithProfiles(
+            NodeFiles files, NodeStore store, int asn, SecretsRequest request, Map<Path, String> credentialByFile)
+            throws IOException {
+        try {
+            for (Map.Entry<Path, String> entry : credentialByFile.entrySet()) {
+                Path file = entry.getKey();
+                if (Files.exists(file) && ClientProfile.load(file).asn() != asn) {
+                    throw new BadInputException(
+                            file + " is the profile of another network; name another with --output");
+                }
+                files.createProfile(asn, entry.getValue()).save(getStagedFile(file));
+            }
+            SecretsRequest.Queued queued = store.addRequest(asn, request);
+            for (Path file : credentialByFile.keySet()) {
+                Files.move(getStagedFile(file), file, StandardCopyOption.ATOMIC_MOVE);
+                DurableFiles.syncPath(
+                        Objects.requireNonNull(file.toAbsolutePath().getParent()));
+            }
+            return queued;
+        } finally {
+            for (Path file : credentialByFile.keySet()) {
+                Files.deleteIfExists(getStagedFile(file));
+            }
         }
-        String credential = Credentials.generate();
-        files.createProfile(asn, credential).save(file);
-        return credential;
+    }
+
+    private static Path getStagedFile(Path file) {
+        return file.resolveSibling(
+                "." + file.getFileName() + "." + ProcessHandle.current().pid() + ".tmp");
     }
 
     @Command(
@@ -139,20 +165,22 @@ public final class RotateCommand {
                         "warning: the log cannot be read, so this rotation applies only if the node's secrets"
                                 + " are current. If 'hopproof status' says that they are outdated, run this command again.");
             }
-            List<String> credentials = new ArrayList<>();
-            for (Access access : List.of(Access.ROUTER, Access.OPERATOR)) {
-                Path file = files.getProfileFile(access);
-                credentials.add(writeNewProfile(
-                        files, asn, outputDirectory == null ? file : outputDirectory.resolve(file.getFileName())));
-            }
-            NodeFiles.Effect effect = files.submitRequest(
+            String routerCredential = Credentials.generate();
+            String operatorCredential = Credentials.generate();
+            SecretsRequest.Queued queued = queueWithProfiles(
+                    files,
                     store,
                     asn,
                     loggedSequence.isEmpty()
-                            ? SecretsRequest.revokeAll(credentials.get(0), credentials.get(1))
+                            ? SecretsRequest.revokeAll(routerCredential, operatorCredential)
                             : SecretsRequest.revokeAll(
-                                    credentials.get(0), credentials.get(1), loggedSequence.getAsLong()),
-                    secrets -> secrets.authenticate(credentials.get(1)) == Access.OPERATOR);
+                                    routerCredential, operatorCredential, loggedSequence.getAsLong()),
+                    Map.of(
+                            selectOutputFile(files.getProfileFile(Access.ROUTER), outputDirectory), routerCredential,
+                            selectOutputFile(files.getProfileFile(Access.OPERATOR), outputDirectory),
+                                    operatorCredential));
+            NodeFiles.Effect effect = files.waitForEffect(
+                    store, queued, secrets -> secrets.authenticate(operatorCredential) == Access.OPERATOR);
             effect.printWarning(report);
             report.printReport(
                     new RevocationReport(Asn.toLong(asn), effect.isInEffect(), effect.isReplicated()),
@@ -161,5 +189,9 @@ public final class RotateCommand {
                             + "\nBefore that, repeat any 'budget block', give the routers the new profile and the output of"
                             + " 'tokens export', and set your limits with 'budget set'.");
         }
+    }
+
+    private static Path selectOutputFile(Path defaultFile, @Nullable Path outputDirectory) {
+        return outputDirectory == null ? defaultFile : outputDirectory.resolve(defaultFile.getFileName());
     }
 }
