@@ -8,9 +8,16 @@ relays then seemed 240 ms away, so the route through relay 1 alone won.
 
 **Fix.** A relay behind a slow link is probed through the other relay, unless that probe bounces.
 
-**Still open.** In the one run after the fix, at 100 questions a second, 313 timed out in the first 10 s of the fault, and 113 about 30 s later.
-By the code, a querier forgets the prover's round trip after 30 s and tries the slow relay again with real questions.
+**A second cause.** Timeouts still returned in bursts. A querier forgot the prover's round trip after 30 s and tried the slow relay with real questions.
+Their retry shares no relay with the first route, so it took the other slow link. The report is now kept, and an empty message renews it every 30 s.
 
-**Cost.** Such a probe crosses one link between relays. Not measured.
+| Timeouts at 100 questions a second, one run each | First 4 s of the fault | Next 96 s |
+|---|---|---|
+| The report expires | 283 | 346, in six bursts |
+| The report is renewed | 360 | 0 |
 
-**Test.** `SlowRelayTest.questionsLeaveTheSlowRelay`, with a slow relay for each host.
+**The limit.** The first seconds remain. A link's round trip is the least of four pings, a second apart, because a shorter window would take a passing queue for a slow link.
+
+**Cost.** A relay probe crosses one link between relays, and each event loop sends one empty message in 30 s to a prover that has a slow link. Not measured.
+
+**Tests.** `SlowRelayTest`: `questionsLeaveTheSlowRelay`, with a slow relay for each host, and `oldReportOfASlowLinkIsRenewedByAProbeAndNotByQuestions`.

@@ -26,7 +26,7 @@ final class RouterServer implements AutoCloseable {
     private static final int THREAD_COUNT = 8;
 
     private final Transport transport = new Transport("router", THREAD_COUNT, Transport.Interceptor.NONE);
-    private final RouterMemory memory = RouterMemory.createForHeap();
+    private final RouterMemory memory;
     private final List<RouterListener> listeners = new CopyOnWriteArrayList<>();
     private final Host host;
     private final Logger log;
@@ -34,6 +34,7 @@ final class RouterServer implements AutoCloseable {
     RouterServer(Host host, Logger log) {
         this.host = host;
         this.log = log;
+        memory = RouterMemory.createForHeap(host.getHeapBudget());
     }
 
     RouterListener listen(BgpSettings settings, Consumer<EnforcedRouter> routerRegistry) throws IOException {

@@ -21,6 +21,7 @@ import org.hopproof.prover.budget.BudgetGroup;
 import org.hopproof.transport.HostTransport;
 import org.hopproof.transport.TransportStatus;
 import org.hopproof.verifier.VerifierGroup;
+import org.hopproof.verifier.cache.HeapBudget;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -134,6 +135,10 @@ public final class Host implements Closeable {
 
     public Clock getClock() {
         return clock;
+    }
+
+    public HeapBudget getHeapBudget() {
+        return verifiers.getHeapBudget();
     }
 
     public Transport getTransport() {

@@ -135,6 +135,11 @@ final class Session implements VerifierSession, RouteTable.Listener {
     }
 
     @Override
+    public boolean isCongested() {
+        return listener.isCongested();
+    }
+
+    @Override
     public long getSessionId() {
         return id;
     }

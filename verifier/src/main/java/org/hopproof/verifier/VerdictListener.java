@@ -14,6 +14,11 @@ public interface VerdictListener {
     /** Reports that the verdict, the reason, a flag or the leaking hops of a watched route differ from the last report. */
     default void onVerdictChange(long routeId, Result result) {}
 
+    /** Returns whether results wait to be read, so that refreshes should pause for as long as their deadline allows. */
+    default boolean isCongested() {
+        return false;
+    }
+
     /** Follows each burst of results, so that the listener can send what it has buffered. */
     default void onFlush() {}
 

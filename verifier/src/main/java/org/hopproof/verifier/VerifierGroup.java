@@ -21,6 +21,7 @@ import org.hopproof.log.client.LogView;
 import org.hopproof.net.Clock;
 import org.hopproof.transport.QuestionSender;
 import org.hopproof.transport.SealedAnswerSource;
+import org.hopproof.verifier.cache.HeapBudget;
 import org.hopproof.verifier.cache.MemoryLimit;
 import org.hopproof.verifier.evaluation.Pipeline;
 import org.hopproof.verifier.fetch.AnswerSources;
@@ -39,6 +40,7 @@ public final class VerifierGroup {
             List.of(Reason.UNREACHABLE, Reason.TIMEOUT, Reason.BAD_PROOF, Reason.BUDGET_EXCEEDED, Reason.OVERLOADED);
 
     final List<VerifierLoop> loops = new CopyOnWriteArrayList<>();
+    private final HeapBudget heapBudget = new HeapBudget(Runtime.getRuntime().maxMemory());
     final MemoryLimit answerMemory = createLimit(ANSWER_HEAP_SHARE);
     final Supplier<LogView> viewSupplier;
     final Clock clock;
@@ -74,6 +76,10 @@ public final class VerifierGroup {
     /** Creates the verifier of {@code asn}. {@code commitmentsByEpoch} gives that network's own commitments. */
     public NetworkVerifier createVerifier(int asn, IntFunction<@Nullable OwnCommitment> commitmentsByEpoch) {
         return new NetworkVerifier(asn, commitmentsByEpoch, this);
+    }
+
+    public HeapBudget getHeapBudget() {
+        return heapBudget;
     }
 
     /** Replaces the public records that stand in for non-members. Watched routes follow within about a second. */
@@ -116,8 +122,8 @@ public final class VerifierGroup {
         return loops.get(index);
     }
 
-    private static MemoryLimit createLimit(double heapShare) {
-        return new MemoryLimit((long) (Runtime.getRuntime().maxMemory() * heapShare));
+    private MemoryLimit createLimit(double heapShare) {
+        return new MemoryLimit((long) (Runtime.getRuntime().maxMemory() * heapShare), heapBudget);
     }
 
     private long sumCounter(ToLongFunction<VerifierLoop> counter) {

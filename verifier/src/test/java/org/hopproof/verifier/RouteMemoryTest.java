@@ -2,6 +2,7 @@ package org.hopproof.verifier;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.LongStream;
 import org.hopproof.core.path.LinkTokens;
 import org.hopproof.core.path.Update;
@@ -31,6 +32,22 @@ class RouteMemoryTest extends SimulationTestBase {
 
         long liveBytes = 12L * MAX_COMMUNITY_COUNT * ROUTE_COUNT;
         assertThat(federation.group.getStatistics(0).watchedRouteBytes()).isLessThan(16 * liveBytes);
+    }
+
+    @Test
+    void routesAreRefusedWhileTheHostsOtherTablesFillTheHeap() {
+        AtomicLong otherBytes = new AtomicLong(Runtime.getRuntime().maxMemory() * 3 / 4 - FREE_BYTES);
+        federation.group.getHeapBudget().addUsage(otherBytes::get);
+
+        int route = 0;
+        while (router.announceRoute(route, createLeak(route)).leakProven) {
+            assertThat(federation.group.getStatistics(0).watchedRouteBytes()).isLessThan(4 * FREE_BYTES);
+            route++;
+        }
+        otherBytes.set(0);
+
+        assertThat(route).isPositive();
+        assertThat(router.announceRoute(route, createLeak(route)).leakProven).isTrue();
     }
 
     @Test

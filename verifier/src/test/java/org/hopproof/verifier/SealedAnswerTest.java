@@ -80,6 +80,17 @@ class SealedAnswerTest extends SimulationTestBase {
         assertThat(federation.questions).isEmpty();
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {400, 800, 950, 1_000})
+    void watchedRouteGetsLiveAnswersHoweverLateItsLookupsMiss(int missMillis) {
+        federation.relay.answerFilter = answer -> null;
+        federation.relay.delayMillis = missMillis;
+
+        router.announceRoute(1, createSealedPath(LEAKED_PATH));
+
+        waitUntil(10_000, () -> router.results.get(1L).leakProven);
+    }
+
     /** Only the last request has another path, and it exceeds the requests that a session may always have. */
     private int countLookupsOfBurst(Router source) {
         int initialCount = federation.relay.lookupCount;

@@ -22,7 +22,10 @@ import org.hopproof.log.client.InMemoryLog;
 import org.hopproof.log.client.LogView;
 import org.hopproof.log.directory.Commands;
 import org.hopproof.log.directory.Directory;
+import org.hopproof.log.directory.HostRecord;
+import org.hopproof.log.directory.HostRoute;
 import org.hopproof.log.directory.NetworkKeys;
+import org.hopproof.net.Address;
 import org.hopproof.net.Clock;
 import org.hopproof.net.Fingerprint;
 import org.hopproof.net.Identity;
@@ -149,6 +152,20 @@ final class SimulatedFederation implements Clock {
         long sequence = directory.getSecuritySequence(directory.findIndex(asn));
         log.appendAll(List.of(
                         Commands.raiseSecuritySequence(directory, asn, provers.get(asn).keys, sequence, sequence + 1)))
+                .join();
+        syncLog();
+    }
+
+    /** Publishes a new message key for the host of all networks. */
+    void restartHost(int asn) {
+        HostRoute route = new HostRoute(Identity.generate().getFingerprint().toBytes(), new int[] {0});
+        if (log.getDirectory().getRelayCount() == 0) {
+            HostRecord relayRecord = new HostRecord(
+                    new Address("127.0.0.1", 1), Identity.generate().getFingerprint());
+            log.appendAll(List.of(Commands.addRelays(log.getDirectory(), log.getFederationKey(), List.of(relayRecord))))
+                    .join();
+        }
+        log.appendAll(List.of(Commands.setHostRoute(log.getDirectory(), asn, provers.get(asn).keys, HOST, route)))
                 .join();
         syncLog();
     }

@@ -67,6 +67,10 @@ abstract class SimulationTestBase {
         final Map<Long, Result> results = new HashMap<>();
         final VerifierSession session;
         int changeCount;
+
+        /** The session is congested once {@link #changeCount} has reached this. */
+        int readableChangeCount = Integer.MAX_VALUE;
+
         long latencyMillis;
 
         Router(VerifierClient client, int loopIndex) {
@@ -96,6 +100,11 @@ abstract class SimulationTestBase {
         @Override
         public void onVerdict(long requestId, Result result) {
             results.put(requestId, result.copy());
+        }
+
+        @Override
+        public boolean isCongested() {
+            return changeCount >= readableChangeCount;
         }
 
         @Override

@@ -167,6 +167,24 @@ class StaleResultTest extends SimulationTestBase {
         assertThat(federation.questions).hasSize(2);
     }
 
+    /** The test ends before the periodic renewal, whose interval has no bound in a large federation. */
+    @Test
+    void restartOfAnEndRenewsTheClaimsOfALinkOnce() {
+        assertThat(router.verifyUpdate(createPath(PEERING_PATH)).reason).isEqualTo(Reason.PEERING_UNCONFIRMED);
+        federation.advanceTime(10);
+
+        federation.restartHost(WEST);
+        assertThat(router.verifyUpdate(createPath(STUB, EAST)).verdict).isEqualTo(Verdict.VALID);
+        federation.advanceTime(14_000);
+        federation.questions.clear();
+
+        for (int request = 0; request < 3; request++) {
+            router.verifyUpdate(createPath(PEERING_PATH));
+            federation.advanceTime(1_000);
+        }
+        assertThat(federation.questions).extracting(question -> question.prover).containsExactlyInAnyOrder(WEST, EAST);
+    }
+
     @Test
     void unconfirmedPeeringIsAskedAboutOnceInTwentySeconds() {
         router.announceRoute(1, createPath(PEERING_PATH));

@@ -108,6 +108,12 @@ final class FlowControl {
         }
     }
 
+    /** Returns whether the unsent results alone pause reading. */
+    boolean isCongested() {
+        long unsent = unsentBytes.get();
+        return unsent > MAX_UNSENT_BYTES || account.isOverShare(unsent);
+    }
+
     private boolean mayRead() {
         long queued = queuedBytes.get();
         long unsent = unsentBytes.get();

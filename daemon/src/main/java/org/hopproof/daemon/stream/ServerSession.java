@@ -120,6 +120,11 @@ final class ServerSession {
             group.writeVerdictChange(id, partitioner.toRouteId(partition, localId), result);
         }
 
+        @Override
+        public boolean isCongested() {
+            return group.isCongested();
+        }
+
         private void writeResult(long requestId, long localId, Result result) {
             if (requestId != NO_REQUEST) {
                 group.writeRouteResult(id, (int) requestId, partitioner.toRouteId(partition, localId), result);

@@ -150,6 +150,10 @@ final class SessionGroup {
         writeFrame(Frames.ROUTE_RESULT, sessionId, requestId, routeId, result);
     }
 
+    boolean isCongested() {
+        return flow.isCongested();
+    }
+
     void writeVerdictChange(int sessionId, long routeId, Result result) {
         writeFrame(Frames.VERDICT_CHANGE, sessionId, 0, routeId, result);
     }

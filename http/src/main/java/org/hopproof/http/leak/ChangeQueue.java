@@ -7,6 +7,7 @@ import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntFunction;
+import java.util.function.LongSupplier;
 import org.hopproof.core.path.Update;
 import org.hopproof.verifier.WatchedTable;
 import org.hopproof.verifier.WatchedTable.RouteReport;
@@ -35,7 +36,7 @@ final class ChangeQueue {
 
     private final IntFunction<LeakIndex> indexesByAsn;
     private final AtomicLong usedBytes;
-    private final long maxBytes;
+    private final LongSupplier freeBytes;
     private final ArrayDeque<Chunk> chunks = new ArrayDeque<>();
 
     /** These belong to the thread that applies the changes. A session's end is applied one route at a time. */
@@ -45,18 +46,18 @@ final class ChangeQueue {
     private long endingSessionId;
     private int endingAsn;
 
-    /** A leak that starts while {@code usedBytes} is at {@code maxBytes} is only counted. */
-    ChangeQueue(IntFunction<LeakIndex> indexesByAsn, AtomicLong usedBytes, long maxBytes) {
+    /** A leak that starts while {@code freeBytes} is not positive is only counted. */
+    ChangeQueue(IntFunction<LeakIndex> indexesByAsn, AtomicLong usedBytes, LongSupplier freeBytes) {
         this.indexesByAsn = indexesByAsn;
         this.usedBytes = usedBytes;
-        this.maxBytes = maxBytes;
+        this.freeBytes = freeBytes;
     }
 
     WatchedTable.Listener createListener(int asn) {
         return new WatchedTable.Listener() {
             @Override
             public void onLeakStart(RouteReport leak) {
-                if (usedBytes.get() < maxBytes) {
+                if (freeBytes.getAsLong() > 0) {
                     appendRoute(Type.LEAK, asn, leak);
                 } else {
                     appendChange(Type.UNINDEXED_LEAK, asn, leak.sessionId(), leak.routeId());
@@ -75,7 +76,7 @@ final class ChangeQueue {
 
             @Override
             public void onMalformedRoute(RouteReport route) {
-                if (usedBytes.get() < maxBytes) {
+                if (freeBytes.getAsLong() > 0) {
                     appendRoute(Type.MALFORMED, asn, route);
                 }
             }

@@ -22,6 +22,7 @@ import org.hopproof.net.TaskGuard;
 import org.hopproof.node.Host;
 import org.hopproof.node.Node;
 import org.hopproof.verifier.WatchedTable;
+import org.hopproof.verifier.cache.HeapBudget;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -47,10 +48,13 @@ public final class LeakTracker implements AutoCloseable {
 
     /**
      * @param maxBytes the memory of the queue and the indexes, past which a new leak is only counted
+     * @param heap the budget that they share with the host's other tables
      * @param firstRetryDelay the webhook's delay after a failure, which doubles with each further one
      */
-    record Limits(long maxBytes, Duration firstRetryDelay) {
-        static final Limits DEFAULT = new Limits(Runtime.getRuntime().maxMemory() / 5, Duration.ofSeconds(1));
+    record Limits(long maxBytes, HeapBudget heap, Duration firstRetryDelay) {
+        long getFreeBytes(long usedBytes) {
+            return Math.min(maxBytes - usedBytes, heap.getFreeBytes());
+        }
     }
 
     /** Calls {@link WatchedTable#repeatLeakReports} for network {@code asn}. */
@@ -82,7 +86,7 @@ public final class LeakTracker implements AutoCloseable {
                 asns,
                 dataDirectory,
                 host.getClock(),
-                Limits.DEFAULT,
+                new Limits(Runtime.getRuntime().maxMemory() / 5, host.getHeapBudget(), Duration.ofSeconds(1)),
                 (asn, sessionId, routeIds) -> Objects.requireNonNull(host.findNode(asn))
                         .getWatchedTable()
                         .repeatLeakReports(sessionId, routeIds));
@@ -99,7 +103,9 @@ public final class LeakTracker implements AutoCloseable {
             Limits limits,
             ReportRequester requester) {
         this.clock = clock;
-        changes = new ChangeQueue(asn -> Objects.requireNonNull(indexes.get(asn)), usedBytes, limits.maxBytes());
+        limits.heap().addUsage(usedBytes::get);
+        changes = new ChangeQueue(
+                asn -> Objects.requireNonNull(indexes.get(asn)), usedBytes, () -> limits.getFreeBytes(usedBytes.get()));
         incidents = new IncidentTable(settings, clock);
         String url = settings.webhookUrl();
         webhook = url == null
@@ -117,15 +123,16 @@ public final class LeakTracker implements AutoCloseable {
         executor.scheduleWithFixedDelay(
                 TaskGuard.guardTask(this::saveAndNotify), SAVE_MILLIS, SAVE_MILLIS, TimeUnit.MILLISECONDS);
         executor.scheduleWithFixedDelay(
-                TaskGuard.guardTask(() -> requestUnindexedLeaks(requester, limits.maxBytes())),
+                TaskGuard.guardTask(() -> requestUnindexedLeaks(requester, limits)),
                 REINDEX_MILLIS,
                 REINDEX_MILLIS,
                 TimeUnit.MILLISECONDS);
     }
 
     /** Waits until half of the memory is free, since a report takes more of it in the queue than in the index. */
-    private void requestUnindexedLeaks(ReportRequester requester, long maxBytes) {
-        int remainingCount = usedBytes.get() < maxBytes / 2 ? MAX_REINDEX_COUNT : 0;
+    private void requestUnindexedLeaks(ReportRequester requester, Limits limits) {
+        long currentBytes = usedBytes.get();
+        int remainingCount = currentBytes < limits.getFreeBytes(currentBytes) ? MAX_REINDEX_COUNT : 0;
         for (LeakIndex index : indexes.values()) {
             if (remainingCount > 0 && index.getCounts().unindexedRouteCount() > 0) {
                 remainingCount -= index.requestUnindexedLeaks(requester, remainingCount);

@@ -39,6 +39,7 @@ import org.hopproof.net.Json;
 import org.hopproof.prover.store.Database;
 import org.hopproof.verifier.WatchedTable;
 import org.hopproof.verifier.WatchedTable.RouteReport;
+import org.hopproof.verifier.cache.HeapBudget;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -67,6 +68,7 @@ class LeakTrackerTest {
     private volatile String retryAfter = "";
     private volatile CompletableFuture<Void> receiverAvailability = CompletableFuture.completedFuture(null);
     private final Set<Long> requestedRouteIds = ConcurrentHashMap.newKeySet();
+    private final HeapBudget heap = new HeapBudget(1L << 40);
     private HttpServer receiver;
     private LeakTracker tracker;
     private WatchedTable.Listener listener;
@@ -105,7 +107,7 @@ class LeakTrackerTest {
             }
         };
         String url = hasWebhook ? "http://127.0.0.1:" + receiver.getAddress().getPort() + "/hook" : null;
-        LeakTracker.Limits limits = new LeakTracker.Limits(maxBytes, Duration.ofMillis(2));
+        LeakTracker.Limits limits = new LeakTracker.Limits(maxBytes, heap, Duration.ofMillis(2));
         tracker = new LeakTracker(
                 new LeakSettings(url, 60),
                 List.of(VERIFIER),
@@ -397,6 +399,20 @@ class LeakTrackerTest {
         awaitRouteCount(0);
         listener.onLeakStart(createLeak(1, 0, formatPrefix(0), 20, 30));
         assertThat(listPrefixes(0, 0, null)).hasSize(1);
+    }
+
+    @Test
+    void listsALeakOnlyOnceTheHostsOtherTablesLeaveMemory() throws Exception {
+        AtomicLong otherBytes = new AtomicLong(heap.getFreeBytes());
+        heap.addUsage(otherBytes::get);
+        startTracker(false, Long.MAX_VALUE);
+
+        listener.onLeakStart(createLeak(1, 7, formatPrefix(1), 20, 30));
+
+        awaitRouteCount(1);
+        assertThat(tracker.getCounts(VERIFIER).unindexedRouteCount()).isOne();
+        otherBytes.set(0);
+        waitUntil(() -> requestedRouteIds.contains(7L), isRequested -> isRequested);
     }
 
     @Test

@@ -1,32 +1,46 @@
 package org.hopproof.router.session;
 
 import java.util.concurrent.atomic.AtomicLong;
+import org.hopproof.verifier.cache.HeapBudget;
 
 /** The bound on the memory that all BGP and BMP connections of a host hold together. Thread-safe. */
 public final class RouterMemory {
     private static final double HEAP_SHARE = 0.25;
 
     private final long limitBytes;
+    private final HeapBudget heap;
     private final AtomicLong usedBytes = new AtomicLong();
 
     public RouterMemory(long limitBytes) {
+        this(limitBytes, new HeapBudget(Long.MAX_VALUE));
+    }
+
+    private RouterMemory(long limitBytes, HeapBudget heap) {
         this.limitBytes = limitBytes;
+        this.heap = heap;
+        heap.addUsage(usedBytes::get);
     }
 
     public static RouterMemory createForHeap() {
-        return new RouterMemory((long) (HEAP_SHARE * Runtime.getRuntime().maxMemory()));
+        return createForHeap(new HeapBudget(Long.MAX_VALUE));
+    }
+
+    /** {@code heap} is the budget that the routers share with the host's other tables. */
+    public static RouterMemory createForHeap(HeapBudget heap) {
+        return new RouterMemory((long) (HEAP_SHARE * Runtime.getRuntime().maxMemory()), heap);
     }
 
     /** Returns false if {@code byteCount} is positive and the total now exceeds the limit. */
     boolean addUsage(long byteCount) {
-        return usedBytes.addAndGet(byteCount) <= limitBytes || byteCount <= 0;
+        return (usedBytes.addAndGet(byteCount) <= limitBytes && !heap.isReserveExhausted()) || byteCount <= 0;
     }
 
     public long getUsedBytes() {
         return usedBytes.get();
     }
 
+    /** Returns the limit in force, which is lower while the host's other tables are large. */
     long getLimitBytes() {
-        return limitBytes;
+        return heap.isReserveExhausted() ? Math.min(limitBytes, usedBytes.get()) : limitBytes;
     }
 }

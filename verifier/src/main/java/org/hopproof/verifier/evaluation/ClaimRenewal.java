@@ -7,7 +7,8 @@ import org.hopproof.verifier.fetch.LogReader;
 
 /**
  * Decides when peer claims that did not prove a peering are asked for again. Unlike an answer, they change within an
- * epoch: with {@code open_peerings}, and when an end learns its peer's new key.
+ * epoch: with {@code open_peerings}, and when an end learns its peer's new key. The log shows a change of that
+ * setting as a security change or, if it was made in the configuration file, as a restart.
  */
 final class ClaimRenewal {
     /** With the interval of the retries, this is within the 30 s in which a verdict reflects a change. */
@@ -36,6 +37,7 @@ final class ClaimRenewal {
         long propagatedMillis = log.getSettingsAgeMillis(cache.getAsn(end)) - PROPAGATION_MILLIS;
         return ageMillis >= intervalMillis
                 || (propagatedMillis >= 0 && ageMillis > propagatedMillis)
+                || log.hasRestartedWithin(LinkEnd.getIndex(cache.getWord(end)), ageMillis)
                 || LinkEnd.getFailure(cache.getWord(end)) != Reason.NONE;
     }
 }

@@ -52,6 +52,9 @@ public final class Evaluation extends SlotTable<PathSource> {
     /** It has had its result. */
     static final int COMPLETE = 1 << 12;
 
+    /** A lookup has missed since its last step. */
+    static final int MISSED = 1 << 13;
+
     /** The flag of an end that is in a list of waiters. */
     static final int END_WAITING = 1;
 
@@ -217,6 +220,9 @@ public final class Evaluation extends SlotTable<PathSource> {
                 outcome == Waiters.AWAITED ? END_MISSED | END_AWAITED : outcome == Waiters.MISSED ? END_MISSED : 0;
         getOwner().store.setEndFlags(getPathId(), endIndex, (getEndFlags(endIndex) & ~END_WAITING) | missFlags);
         addInt(WAIT_COUNT, -1);
+        if (missFlags != 0) {
+            setFlags(MISSED, true);
+        }
     }
 
     boolean awaitsFirstRound() {

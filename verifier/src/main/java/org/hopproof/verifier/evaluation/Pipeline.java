@@ -39,7 +39,8 @@ public final class Pipeline implements Waiters {
 
     /**
      * A watched path that has had its result has another after each outcome, and goes on asking until this age. That is less
-     * than a question's timeout, so silent provers cannot keep it asking.
+     * than a question's timeout, so silent provers cannot keep it asking. A later miss still leads to its live question, since
+     * the retry would only repeat the lookup.
      */
     private static final int LATE_LIMIT_MILLIS = 5 * TIME_LIMIT_MILLIS;
 
@@ -218,8 +219,11 @@ public final class Pipeline implements Waiters {
         try {
             boolean isLate = evaluation.hasFlag(Evaluation.COMPLETE);
             long ageMillis = log.getNowMillis() - evaluation.getArrivalMillis();
-            Reason missingCause = planner.fetchGap(ageMillis < (isLate ? LATE_LIMIT_MILLIS : TIME_LIMIT_MILLIS)
-                    && !evaluation.hasFlag(Evaluation.CACHE_ONLY));
+            boolean mayAsk = isLate
+                    ? ageMillis < LATE_LIMIT_MILLIS || evaluation.hasFlag(Evaluation.MISSED)
+                    : ageMillis < TIME_LIMIT_MILLIS;
+            evaluation.setFlags(Evaluation.MISSED, false);
+            Reason missingCause = planner.fetchGap(mayAsk && !evaluation.hasFlag(Evaluation.CACHE_ONLY));
             if (evaluation.awaitedCount > 0 || evaluation.isBlocked) {
                 if (!isLate) {
                     scheduler.awaitOutcomes();

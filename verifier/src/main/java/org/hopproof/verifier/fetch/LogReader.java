@@ -2,9 +2,12 @@ package org.hopproof.verifier.fetch;
 
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.Arrays;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Supplier;
 import org.hopproof.log.client.LogView;
 import org.hopproof.log.directory.Directory;
+import org.hopproof.log.directory.HostRoute;
 import org.hopproof.net.Clock;
 
 /** One event loop's view of the log and the time, constant between calls to {@link #refresh}. Confined to that loop. */
@@ -15,8 +18,14 @@ public final class LogReader {
         void onChange(IntSet changedAsns, LogView previous);
     }
 
+    /** Spreads the reactions of all verifiers to one restart, as for the peerings of a new epoch. */
+    private static final int RESTART_WINDOW_MILLIS = 14_000;
+
     /** By ASN, when this loop last saw a new security sequence number. */
     private final Int2LongOpenHashMap settingsChangeMillis = new Int2LongOpenHashMap(0);
+
+    /** By host index, a random time soon after this loop last saw a new message key, which every start publishes. */
+    private final Int2LongOpenHashMap restartMillis = new Int2LongOpenHashMap(0);
 
     private final Supplier<LogView> viewSupplier;
     private final Clock clock;
@@ -62,6 +71,9 @@ public final class LogReader {
         if (directory != previous.directory()) {
             IntSet changedAsns = directory.findChangedAsns(previous.directory());
             changedAsns.forEach(asn -> recordSettingsChange(asn, previous.directory()));
+            if (!directory.sharesHosts(previous.directory())) {
+                recordRestarts(previous.directory());
+            }
             changeListener.onChange(changedAsns, previous);
         }
     }
@@ -71,6 +83,33 @@ public final class LogReader {
         if (index < older.getSize() && directory.getSecuritySequence(index) != older.getSecuritySequence(index)) {
             settingsChangeMillis.put(asn, nowMillis);
         }
+    }
+
+    @SuppressWarnings("ReferenceEquality")
+    private void recordRestarts(Directory older) {
+        for (int hostIndex = 0; hostIndex < older.getHostCount(); hostIndex++) {
+            HostRoute route = directory.findHostRoute(hostIndex);
+            HostRoute olderRoute = older.findHostRoute(hostIndex);
+            if (route != olderRoute
+                    && route != null
+                    && (olderRoute == null || !Arrays.equals(route.messageKey(), olderRoute.messageKey()))) {
+                // A window that is still open is kept, or a host that keeps restarting could postpone it for ever.
+                long dueMillis = nowMillis + ThreadLocalRandom.current().nextInt(RESTART_WINDOW_MILLIS);
+                restartMillis.mergeLong(
+                        hostIndex, dueMillis, (earlier, later) -> earlier > nowMillis ? earlier : later);
+            }
+        }
+    }
+
+    /** Returns whether a host of the network at {@code index} has restarted in the last {@code millis}. It holds up to 14 s late. */
+    public boolean hasRestartedWithin(int index, long millis) {
+        for (int slot = 0; slot < Directory.SLOT_COUNT && index < directory.getSize(); slot++) {
+            long ageMillis = nowMillis - restartMillis.getOrDefault(directory.getHostIndex(index, slot), nowMillis + 1);
+            if (ageMillis >= 0 && ageMillis < millis) {
+                return true;
+            }
+        }
+        return false;
     }
 
     /** Returns the time since the log recorded a change of the settings or secrets of {@code asn}, or -1 if none was seen. */

@@ -57,6 +57,12 @@ final class RouteRefresher {
     private static final int RETRY_INTERVAL_MILLIS = 1_000;
     private static final int TOKEN_RETRY_INTERVAL_MILLIS = 3_000;
 
+    /** How long a round of retries may wait for a congested listener. */
+    private static final int MAX_RETRY_PAUSE_MILLIS = 18_000;
+
+    /** What a pause leaves before an expiry, for the questions and for one round of retries. */
+    private static final int PAUSE_MARGIN_MILLIS = 3_000;
+
     /** The time that a refresh gets before the old verdict expires. */
     private static final int REFRESH_MARGIN_MILLIS = 2_000;
 
@@ -168,6 +174,7 @@ final class RouteRefresher {
     /** The evaluations that scans have submitted since {@link #pollEvaluationUnits}. */
     private int evaluationCount;
 
+    private int retryStartMillis;
     private boolean prefersTokenless;
 
     /** The next path of the running scans, and how often it has wrapped. */
@@ -265,6 +272,38 @@ final class RouteRefresher {
                 + PUSH_COST * paths.getExpiringRouteCount();
     }
 
+    /** Returns the work units that the scans for changes still need, if they change the results of all {@code routeCount} routes. */
+    long getRemainingWorkUnits(int routeCount) {
+        if (scans.isEmpty()) {
+            return 0;
+        }
+        long endPosition = scans.get(scans.size() - 1).endPosition;
+        long remainingIds = ((endPosition >>> 32) - lapCount) * paths.getEndId() + (int) endPosition - cursor;
+        long tableUnits = (SCAN_COST + EVALUATION_COST) * paths.getPathCount() + (long) PUSH_COST * routeCount;
+        return (long) ((double) tableUnits * remainingIds / paths.getEndId());
+    }
+
+    /** Returns whether the running scans, or else the due retries, would still end in time after {@code backlogMillis}. */
+    boolean mayPause(long backlogMillis) {
+        // A change of all paths is due at once, so it must not wait behind a paused scan.
+        if (isExpiryScanRunning || !log.isUsable() || (waitingChanges != null && waitingChanges.affectsAllPaths)) {
+            return false;
+        }
+        int endMillis = getNowMillis() + (int) Math.min(backlogMillis, MAX_SCAN_ESTIMATE_MILLIS) + PAUSE_MARGIN_MILLIS;
+        if (expiryTimer.isDue(endMillis)) {
+            return false;
+        }
+        for (int index = 0; index < scans.size(); index++) {
+            Changes changes = scans.get(index).changes;
+            if (changes == null || endMillis - changes.expiryMillis >= 0) {
+                return false;
+            }
+        }
+        return failedPaths.getDueCount() > 0
+                ? getNowMillis() - retryStartMillis + backlogMillis < MAX_RETRY_PAUSE_MILLIS
+                : !scans.isEmpty();
+    }
+
     /** Returns the work units of the evaluations that scans have submitted since the last call. */
     int pollEvaluationUnits() {
         int workUnits = EVALUATION_COST * evaluationCount;
@@ -300,6 +339,7 @@ final class RouteRefresher {
         }
         if (wasLogUsable && failedPaths.getDueCount() == 0 && retryTimer.resetIfDue(nowMillis)) {
             failedPaths.setDueCount(Integer.MAX_VALUE);
+            retryStartMillis = nowMillis;
         }
         if (tokenTimer.isDue(
                 nowMillis - (cache.getOutcomeCount() != lastOutcomeCount ? 0 : TOKEN_RETRY_INTERVAL_MILLIS))) {

@@ -30,6 +30,9 @@ public final class RouteTable extends PathSource {
     public interface Listener {
         long getSessionId();
 
+        /** Returns whether earlier results still wait to be read. */
+        boolean isCongested();
+
         void onRouteResult(long routeId, Result result, boolean isFirstResult);
 
         /** {@code isNew} is false when the route had another result with a proven leak. */
@@ -145,6 +148,14 @@ public final class RouteTable extends PathSource {
         if (leakCount > 0) {
             listener.onTableClose(leakCount);
         }
+    }
+
+    /**
+     * Continues a scan for about {@code workUnits}, and returns false if it must wait. It waits for a congested listener
+     * unless {@code backlogMillis}, the time for the remaining scans of the event loop, no longer fits.
+     */
+    boolean continueScan(int workUnits, long backlogMillis) {
+        return !(refresher.mayPause(backlogMillis) && listener.isCongested()) && refresher.continueScan(workUnits);
     }
 
     OwnPolicy getOwnPolicy() {

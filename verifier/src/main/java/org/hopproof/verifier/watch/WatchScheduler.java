@@ -59,6 +59,9 @@ public final class WatchScheduler {
 
     private long stepEndNanos;
 
+    /** At the last tick, the estimated time for the remaining work of all scans. */
+    private long backlogMillis;
+
     public WatchScheduler(
             ScheduledExecutorService eventLoop,
             LogReader log,
@@ -130,13 +133,16 @@ public final class WatchScheduler {
         for (RouteTable table : tables) {
             expiryWorkUnits += table.refresher.getExpiryWorkUnits();
         }
+        long remainingWorkUnits = expiryWorkUnits;
         for (RouteTable table : tables) {
             table.compactIfNeeded();
             table.refresher.startScanIfDue(estimator.estimateMillis(expiryWorkUnits));
+            remainingWorkUnits += table.refresher.getRemainingWorkUnits(table.routes.getSize());
             if (table.refresher.isScanning()) {
                 scanningTables.add(table);
             }
         }
+        backlogMillis = estimator.estimateMillis(remainingWorkUnits);
         scheduleSlice();
     }
 
@@ -159,7 +165,7 @@ public final class WatchScheduler {
             log.refresh();
             RouteTable table = scanningTables.removeFirst();
             boolean mayRun = elapsedNanos < SLICE_NANOS || table.refresher.hasOverdueScan();
-            waitingCount = mayRun && table.refresher.continueScan(WORK_UNITS_PER_STEP) ? 0 : waitingCount + 1;
+            waitingCount = mayRun && table.continueScan(WORK_UNITS_PER_STEP, backlogMillis) ? 0 : waitingCount + 1;
             pipeline.runStages();
             if (table.refresher.isScanning()) {
                 scanningTables.add(table);

@@ -28,6 +28,17 @@ class AnswerCacheTest {
         }
     }
 
+    /** The table doubles, so its cost for each link lies between that of a full table and twice as much. */
+    @Test
+    void noNumberOfLinksTakesOver202BytesForEach() {
+        MemoryLimit memory = new MemoryLimit(Long.MAX_VALUE);
+        AnswerCache cache = new AnswerCache(memory);
+        for (int asn = 1; asn <= 400_000; asn++) {
+            addLink(cache, asn);
+            assertThat(memory.getUsedBytes()).isLessThanOrEqualTo(202L * Math.max(asn, 32));
+        }
+    }
+
     @Test
     void exhaustedMemoryEvictsLinksButNeverOneWithAQuestionInFlight() {
         MemoryLimit memory = new MemoryLimit(0);
