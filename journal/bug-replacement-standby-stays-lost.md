@@ -2,6 +2,7 @@
 
 - **Found** by a model, testing afcdde39. After `standby add` and then `standby remove` of the failed host, the new standby answered no question without a token.
 - **Cause:** `Limiter` compared the number of snapshots with the number of hosts only when a snapshot arrived.
-- **Fix:** A removal compares them too. The standby keeps only the part of the limit that the hosts which replied gave up, since the silent one may have paid the rest.
-- **Cost:** The standby starts with two thirds of its share spent.
-- **Test:** `ShareChangeTest.aReplacementInheritsOnceTheFailedHostIsRemoved`.
+- **Fix:** A host that waits for its first account takes it from the ledgers that the others send after the removal. They count the failed host's share as if the waiting one had not been added yet, because it took nothing from that host.
+- **Failed attempt:** At first the standby kept what the hosts that replied had given up. It then started with two thirds of its share spent, and one that first started after the removal let a sixth of the budget be spent again.
+- **Cost:** A host that has no current account of a remaining partner forfeits a half at a removal, in place of a third. Beside a host of 0.3.0, that sixth can still be spent again.
+- **Test:** `ShareChangeTest.aReplacementInheritsOnceTheFailedHostIsRemoved` and `ForgottenChargeTest.replacementThatWasAddedBeforeTheRemovalGetsHalfOfWhatIsLeft`.

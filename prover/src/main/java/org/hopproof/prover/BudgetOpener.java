@@ -1,26 +1,41 @@
 package org.hopproof.prover;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
+import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.hopproof.core.path.Asn;
 import org.hopproof.log.directory.Directory;
 import org.hopproof.log.directory.HostRecord;
 import org.hopproof.net.Clock;
 import org.hopproof.net.Fingerprint;
+import org.hopproof.prover.budget.Budget;
 import org.hopproof.prover.budget.BudgetGroup;
 import org.hopproof.prover.budget.BudgetSettings;
 import org.hopproof.prover.budget.BudgetSpec;
 import org.hopproof.prover.budget.BudgetState;
 import org.hopproof.prover.budget.BudgetStateStore;
 import org.hopproof.prover.budget.HostCheckpoint;
+import org.hopproof.prover.budget.LedgerImport;
 import org.hopproof.prover.store.NodeStore;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Compares a host's ledger and enforcement settings with the log, also those of networks that move here. Thread-safe. */
 final class BudgetOpener {
+    private static final Logger LOGGER = LoggerFactory.getLogger(BudgetOpener.class);
+
+    /** @param formerHosts the other hosts of the network, with the checkpoints that this host has compared */
+    private record Move(int asn, boolean wasHosted, Map<Fingerprint, HostCheckpoint> formerHosts) {}
+
     private final Path ledgerDirectory;
     private final NodeStore store;
     private final Fingerprint host;
@@ -28,6 +43,11 @@ final class BudgetOpener {
     private final Clock clock;
     private final List<Prover> provers;
     private final SettingsCoordinator settingsCoordinator;
+
+    /** The moves that the log has yet to show. */
+    private final Queue<Move> moves = new ConcurrentLinkedQueue<>();
+
+    private volatile @Nullable BudgetGroup budgets;
     private volatile boolean hasLoggedLedger;
 
     BudgetOpener(
@@ -55,6 +75,50 @@ final class BudgetOpener {
     /** Call it after each sync. */
     void handleSync(Directory directory) {
         settingsCoordinator.handleSync(directory);
+        BudgetGroup group = budgets;
+        if (group != null && !moves.isEmpty()) {
+            moves.removeIf(move -> followMove(move, directory, group));
+        }
+    }
+
+    /** The former hosts go on until the log shows the move. Returns whether it does. */
+    private boolean followMove(Move move, Directory directory, BudgetGroup group) {
+        move.formerHosts().replaceAll((formerHost, compared) -> {
+            HostCheckpoint logged = HostCheckpoint.read(directory, directory.findHostIndex(formerHost));
+            if (!move.wasHosted() && logged.ledgerCheckpoint() > compared.ledgerCheckpoint()) {
+                group.getBudget(move.asn()).markLost();
+            }
+            if (!move.wasHosted() && logged.settingsGeneration() > compared.settingsGeneration()) {
+                settingsCoordinator.followFormerHost(move.asn(), formerHost, logged.settingsGeneration());
+            }
+            return logged;
+        });
+        boolean isFinished = listHosts(directory, move.asn()).equals(List.of(host));
+        if (isFinished) {
+            // Only now, because a higher number would let the ledger pass after a former host's next charge.
+            group.raiseCheckpoint(move.formerHosts().values().stream()
+                    .mapToLong(HostCheckpoint::ledgerCheckpoint)
+                    .reduce(0, Math::max));
+            deleteImport(move.asn());
+        }
+        return isFinished;
+    }
+
+    private void deleteImport(int asn) {
+        try {
+            Files.deleteIfExists(ledgerDirectory.resolve(LedgerImport.getFileName(asn)));
+        } catch (IOException e) {
+            LOGGER.warn("cannot delete the imported ledger of {}: {}", Asn.format(asn), e.toString());
+        }
+    }
+
+    static List<Fingerprint> listHosts(Directory directory, int asn) {
+        int index = directory.findIndex(asn);
+        return IntStream.range(0, index < 0 ? 0 : Directory.SLOT_COUNT)
+                .map(slot -> directory.getHostIndex(index, slot))
+                .filter(hostIndex -> hostIndex >= 0)
+                .mapToObj(directory::getHostFingerprint)
+                .toList();
     }
 
     /** Gives each prover its budget. Call it once, after the first sync. */
@@ -69,60 +133,121 @@ final class BudgetOpener {
                             index >= 0 && directory.getEpoch(index) > 0);
                 })
                 .toList();
+        List<Move> requestedMoves = store.loadMoveRequests().stream()
+                .map(asn -> createMove(asn, directory))
+                .filter(move -> !move.formerHosts().isEmpty())
+                .toList();
+        Set<Integer> movingAsns = requestedMoves.stream()
+                .filter(move -> !move.wasHosted())
+                .map(Move::asn)
+                .collect(Collectors.toSet());
+        Map<Integer, LedgerImport> imports = loadImports();
+        List<Prover> carried = provers.stream()
+                .filter(prover -> movingAsns.contains(prover.getAsn()) && !imports.containsKey(prover.getAsn()))
+                .toList();
         int hostIndex = directory.findHostIndex(host);
-        int[] movingIndexes = store.loadMoveRequests().stream()
-                .mapToInt(directory::findIndex)
-                .filter(index -> index >= 0
-                        && directory.getCommitterIndex(index) >= 0
-                        && !directory.isHostedBy(index, hostIndex))
-                .toArray();
         long loggedCheckpoint = hostIndex >= 0
                 ? HostCheckpoint.read(directory, hostIndex).ledgerCheckpoint()
-                : findMovedCheckpoint(directory, movingIndexes);
+                : findMovedCheckpoint(directory, carried);
         hasLoggedLedger = loggedCheckpoint > 0;
         BudgetGroup group = BudgetGroup.open(ledgerDirectory, clock, specs, loggedCheckpoint, stateStore);
-        if (hostIndex >= 0) {
-            // A network that returns to a former host finds an account that lacks what it paid elsewhere.
-            IntStream.of(movingIndexes)
-                    .forEach(index -> group.getBudget(directory.getAsn(index)).markLost());
-        } else if (hasLoggedLedger) {
-            group.repeatCheckpoint();
+        for (Fingerprint partner : listPartners()) {
+            store.loadLedgerCopy(partner).ifPresent(copy -> group.observePartnerLedger(partner, copy));
         }
+        // Otherwise the ledger has an account that lacks what its network has paid elsewhere.
+        boolean isFormerHostsLedger = hostIndex < 0 && haveCommonHost(directory, carried);
         for (Prover prover : provers) {
-            int index = directory.findIndex(prover.getAsn());
-            if (index >= 0 && prover.isOutdated()) {
-                group.getBudget(prover.getAsn()).reduceShare(countHosts(directory, index));
+            int asn = prover.getAsn();
+            Budget budget = group.getBudget(asn);
+            LedgerImport imported = imports.get(asn);
+            if (movingAsns.contains(asn) && (imported != null || !isFormerHostsLedger)) {
+                budget.markLost();
             }
-            prover.setBudget(group.getBudget(prover.getAsn()));
+            List<Fingerprint> hosts = listHosts(directory, asn);
+            if (prover.isOutdated()) {
+                budget.reduceShare(hosts.size());
+            }
+            prover.setBudget(budget);
+            if (imported != null) {
+                importAccount(group, asn, imported, movingAsns.contains(asn), directory);
+            }
         }
         settingsCoordinator.setBudgets(
-                group,
-                directory,
-                IntStream.of(movingIndexes).mapToObj(directory::getAsn).toList());
+                group, directory, requestedMoves.stream().map(Move::asn).toList());
+        moves.addAll(requestedMoves);
+        budgets = group;
         return group;
     }
 
-    private static int countHosts(Directory directory, int networkIndex) {
-        return (int) IntStream.range(0, Directory.SLOT_COUNT)
-                .filter(slot -> directory.getHostIndex(networkIndex, slot) >= 0)
-                .count();
+    private Move createMove(int asn, Directory directory) {
+        List<Fingerprint> hosts = listHosts(directory, asn);
+        return new Move(
+                asn,
+                hosts.contains(host),
+                hosts.stream()
+                        .filter(other -> !other.equals(host))
+                        .collect(Collectors.toMap(
+                                other -> other,
+                                other -> HostCheckpoint.read(directory, directory.findHostIndex(other)))));
+    }
+
+    private List<Fingerprint> listPartners() {
+        return provers.stream()
+                .flatMap(prover -> prover.getPartners().stream())
+                .map(partner -> partner.getHost().fingerprint())
+                .distinct()
+                .toList();
+    }
+
+    private Map<Integer, LedgerImport> loadImports() throws IOException {
+        Map<Integer, LedgerImport> imports = new HashMap<>();
+        for (Prover prover : provers) {
+            LedgerImport imported = LedgerImport.load(ledgerDirectory, prover.getAsn());
+            if (imported != null) {
+                imports.put(prover.getAsn(), imported);
+            }
+        }
+        return imports;
+    }
+
+    /** The file stays until the network is here, because a move may take several starts. */
+    private void importAccount(
+            BudgetGroup group, int asn, LedgerImport imported, boolean isMoving, Directory directory) {
+        List<Fingerprint> hosts = listHosts(directory, asn);
+        boolean isOwnShare =
+                hosts.contains(imported.host()) && (isMoving || imported.host().equals(host));
+        long minCheckpoint = isOwnShare
+                ? HostCheckpoint.read(directory, directory.findHostIndex(imported.host()))
+                        .ledgerCheckpoint()
+                : Long.MAX_VALUE;
+        boolean isSaved = group.importAccount(imported, minCheckpoint)
+                .handle((unused, failure) -> failure == null)
+                .join();
+        if (isSaved && hosts.contains(host)) {
+            deleteImport(asn);
+        }
+    }
+
+    /** A ledger is that of one host, and checkpoints of different hosts are not comparable. */
+    private static boolean haveCommonHost(Directory directory, List<Prover> moving) {
+        return moving.isEmpty()
+                || listHosts(directory, moving.get(0).getAsn()).stream()
+                        .anyMatch(candidate -> moving.stream()
+                                .allMatch(prover ->
+                                        listHosts(directory, prover.getAsn()).contains(candidate)));
     }
 
     /**
      * A host with a new key continues the ledger of the host that it replaces, so an old copy must not pass. It must be as
      * new as any host's, unless it names its host.
      */
-    private long findMovedCheckpoint(Directory directory, int[] movingIndexes) throws IOException {
-        Map<Integer, Integer> ledgerSlots =
-                movingIndexes.length == 0 ? Map.of() : BudgetGroup.readHostSlots(ledgerDirectory);
+    private long findMovedCheckpoint(Directory directory, List<Prover> moving) throws IOException {
+        Map<Integer, Integer> ledgerSlots = moving.isEmpty() ? Map.of() : BudgetGroup.readHostSlots(ledgerDirectory);
         long latest = 0;
-        Map<Integer, Prover> proverByAsn = provers.stream().collect(Collectors.toMap(Prover::getAsn, prover -> prover));
-        for (int index : movingIndexes) {
-            int asn = directory.getAsn(index);
-            List<HostRecord> hosts = Objects.requireNonNull(proverByAsn.get(asn))
-                    .getNetwork()
-                    .secrets()
-                    .hosts();
+        for (Prover prover : moving) {
+            int asn = prover.getAsn();
+            int index = directory.findIndex(asn);
+            List<HostRecord> hosts = prover.getNetwork().secrets().hosts();
             int ledgerSlot = ledgerSlots.getOrDefault(asn, hosts.size());
             int ledgerHostIndex = ledgerSlot < hosts.size()
                     ? directory.findHostIndex(hosts.get(ledgerSlot).fingerprint())

@@ -12,6 +12,7 @@ import org.hopproof.log.directory.DirectoryEditor;
 import org.hopproof.log.directory.NetworkKeys;
 import org.hopproof.net.Fingerprint;
 import org.hopproof.prover.NetworkState.Step;
+import org.hopproof.prover.budget.HostCheckpoint;
 import org.hopproof.prover.store.NetworkSecrets;
 import org.hopproof.prover.store.StoredCommitment;
 import org.hopproof.prover.store.StoredNetwork;
@@ -27,7 +28,7 @@ record NetworkCommands(LoggedNetwork logged, StoredNetwork network, NetworkKeys 
         Directory directory = logged.directory();
         int asn = network.asn();
         return switch (step) {
-            case MOVE_NETWORK -> List.of(Commands.bindHost(directory, asn, keys, host, null));
+            case MOVE_NETWORK -> signMove(host);
             case ADD_HOST -> List.of(Commands.addHost(directory, asn, keys, host, null));
             case REMOVE_STANDBY -> signRemovals(network.secrets());
             case TAKE_OVER -> List.of(Commands.takeOver(directory, asn, keys, host));
@@ -47,6 +48,17 @@ record NetworkCommands(LoggedNetwork logged, StoredNetwork network, NetworkKeys 
             }
             default -> List.of();
         };
+    }
+
+    /** The host gets the checkpoint of those that it replaces in the same log entry, so that no old copy passes in between. */
+    private List<Command> signMove(Fingerprint host) {
+        Directory directory = logged.directory();
+        int hostIndex = directory.findHostIndex(host);
+        HostCheckpoint latest = HostCheckpoint.readLatest(directory, logged.index(), hostIndex);
+        Command binding = Commands.bindHost(directory, network.asn(), keys, host, null);
+        return latest.equals(HostCheckpoint.read(directory, hostIndex))
+                ? List.of(binding)
+                : List.of(binding, Commands.checkpointLedger(directory, network.asn(), keys, host, latest.encode()));
     }
 
     /** The sequence number comes last, so that the log shows all effects of the secrets once it shows them. */

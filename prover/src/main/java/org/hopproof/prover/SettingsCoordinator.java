@@ -8,7 +8,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.hopproof.log.client.LogMirror;
 import org.hopproof.log.directory.Directory;
@@ -92,13 +91,8 @@ public final class SettingsCoordinator {
 
     /** Reads those of the network's hosts in the log, and in the store, which may list one that was removed since. */
     private static Map<Fingerprint, Long> readGenerations(Prover prover, Directory directory) {
-        int index = directory.findIndex(prover.getAsn());
-        Stream<Fingerprint> boundHosts = IntStream.range(0, index < 0 ? 0 : Directory.SLOT_COUNT)
-                .map(slot -> directory.getHostIndex(index, slot))
-                .filter(hostIndex -> hostIndex >= 0)
-                .mapToObj(directory::getHostFingerprint);
         return Stream.concat(
-                        boundHosts,
+                        BudgetOpener.listHosts(directory, prover.getAsn()).stream(),
                         prover.getNetwork().secrets().hosts().stream().map(HostRecord::fingerprint))
                 .distinct()
                 .collect(Collectors.toMap(host -> host, host -> readGeneration(host, directory)));
@@ -157,6 +151,16 @@ public final class SettingsCoordinator {
                     && !findBehindAsns(partner, generation).isEmpty()) {
                 CompletableFuture<?> unused = fetchSettings(partner);
             }
+        }
+    }
+
+    /** Follows a change that {@code formerHost} has made while network {@code asn} moves here. */
+    void followFormerHost(int asn, Fingerprint formerHost, long generation) {
+        startGeneration = Math.max(startGeneration, generation);
+        SharedSettings known = settings;
+        if (known != null && isStarted) {
+            known.requireGeneration(asn, formerHost, generation);
+            known.raiseGeneration(generation);
         }
     }
 

@@ -5,15 +5,25 @@ import static org.hopproof.net.Polling.waitUntil;
 import static org.hopproof.prover.ProverFixture.withProviders;
 
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import org.hopproof.log.directory.Directory;
 import org.hopproof.net.FileTrees;
 import org.hopproof.prover.ProverFixture.TestHost;
 import org.hopproof.prover.budget.Budget;
+import org.hopproof.prover.budget.BudgetReport;
 import org.hopproof.prover.budget.BudgetReport.Status;
+import org.hopproof.prover.budget.BudgetSettings;
+import org.hopproof.prover.budget.LedgerImport;
 import org.hopproof.prover.store.NodeStore;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A move makes no old ledger current. */
 class MovedLedgerTest extends ProverTestBase {
@@ -48,13 +58,70 @@ class MovedLedgerTest extends ProverTestBase {
         assertThat(getBudget(original).createReport().parseStatus()).isEqualTo(Status.LEDGER_LOST);
     }
 
+    @Test
+    void aChargeOfTheFormerHostDuringTheMoveMakesTheLedgerLost() throws IOException {
+        TestHost original = fixture.startHost(withProviders(1, 2));
+        TestHost moved = copyHost(original);
+        original.start();
+        AtomicBoolean hasPaid = new AtomicBoolean();
+        moved.appender = commands -> {
+            if (!hasPaid.getAndSet(true)) {
+                payCharge(original);
+            }
+            return fixture.log.append(commands);
+        };
+        moveNetwork(moved);
+
+        waitUntil(() -> getBudget(moved).createReport().parseStatus() == Status.LEDGER_LOST);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void anImportedAccountPassesOnlyIfItIsCurrent(boolean isOutdated) throws IOException {
+        TestHost source = fixture.startHost(withProviders(1, 2));
+        TestHost target = fixture.startHost(withProviders(3, 2));
+        payCharge(source, 0);
+        Map<String, byte[]> files = LedgerImport.extractFiles(
+                source.dataDirectory.resolve(ProverGroup.LEDGER_DIRECTORY), source.fingerprint, Set.of(1));
+        if (isOutdated) {
+            payCharge(source, 1);
+        }
+        TestHost sourceCopy = copyHost(source);
+        target.stop();
+        try (NodeStore sourceStore = NodeStore.open(source.dataDirectory);
+                NodeStore targetStore = NodeStore.open(target.dataDirectory)) {
+            targetStore.saveNetworks(sourceStore.loadNetworks());
+        }
+        Path file = target.dataDirectory.resolve(ProverGroup.LEDGER_DIRECTORY).resolve(LedgerImport.getFileName(1));
+        Files.write(file, files.get(LedgerImport.getFileName(1)));
+        moveNetwork(target);
+        waitUntil(() -> !Files.exists(file));
+
+        BudgetReport report = getBudget(target).createReport();
+        assertThat(report.parseStatus()).isEqualTo(isOutdated ? Status.LEDGER_LOST : Status.OPEN);
+        assertThat(target.getProver(3).getBudget().createReport().parseStatus()).isEqualTo(Status.OPEN);
+        if (!isOutdated) {
+            assertThat(report.spentGuessCount()).isEqualTo(BudgetSettings.GUESSES_PER_CHARGE);
+            // The new host's own count of checkpoints would only now reach that of the source.
+            payCharge(target, 1);
+            target.stop();
+            moveNetwork(sourceCopy);
+            assertThat(getBudget(sourceCopy).createReport().parseStatus()).isEqualTo(Status.LEDGER_LOST);
+        }
+    }
+
     private static Budget getBudget(TestHost host) {
         return host.getProver(1).getBudget();
     }
 
     static void payCharge(TestHost host) {
+        payCharge(host, 0);
+    }
+
+    private static void payCharge(TestHost host, int subjectIndex) {
         int subject = IntStream.range(10, 500)
                 .filter(getBudget(host).getState()::isChargeable)
+                .skip(subjectIndex)
                 .findFirst()
                 .orElseThrow();
         waitUntil(() -> host.sendQuestion(1, subject).refusal() == null);

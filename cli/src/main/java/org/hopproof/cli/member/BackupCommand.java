@@ -12,6 +12,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.hopproof.core.BadInputException;
 import org.hopproof.net.Clock;
+import org.hopproof.prover.budget.LedgerImport;
 import org.hopproof.prover.replication.SharedSettings;
 import org.hopproof.prover.store.Backup;
 import org.hopproof.prover.store.NodeStore;
@@ -91,7 +92,9 @@ public final class BackupCommand implements Callable<Integer> {
                 isWholeHost ? Files.readAllBytes(files.getHostKeyFile()) : null,
                 networks,
                 isWholeHost ? readExisting(settingFiles) : Map.of(),
-                isWholeHost ? readExisting(listLedgerFiles(files.getLedgerDirectory())) : Map.of(),
+                isWholeHost
+                        ? readExisting(listLedgerFiles(files.getLedgerDirectory()))
+                        : LedgerImport.extractFiles(files.getLedgerDirectory(), files.loadFingerprint(), asns),
                 new SharedSettings(files.getDataDirectory(), Clock.SYSTEM).encodeBackup(asns),
                 requests.stream().filter(queued -> asns.contains(queued.asn())).toList(),
                 isWholeHost ? movingAsns : Set.of(),

@@ -3,7 +3,6 @@ package org.hopproof.cli.member;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.atomic.AtomicReference;
@@ -54,8 +53,7 @@ public final class RestoreCommand implements Callable<Integer> {
                     + " is a backup of version 1 or of one network, which holds no configuration. Put node.toml and"
                     + " federation.toml there first; a node.toml with only 'version = 1' gives the default addresses");
         }
-        Restoration restoration = new Restoration(
-                config.loadFiles(), backup, Arrays.equals(Files.readAllBytes(config.getFile()), savedConfig));
+        Restoration restoration = new Restoration(config.getFile(), config.loadFiles(), backup);
         Restoration.Result result = restoration.restoreFiles(isReplacing);
         String opening = usedPassphrase.get();
         if (opening != null) {

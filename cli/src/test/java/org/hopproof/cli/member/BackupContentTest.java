@@ -1,6 +1,7 @@
 package org.hopproof.cli.member;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -13,12 +14,16 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.hopproof.core.crypto.Sha256;
+import org.hopproof.core.policy.Policy;
 import org.hopproof.daemon.NodeConfig;
 import org.hopproof.gateway.client.ClientProfile;
 import org.hopproof.net.Clock;
 import org.hopproof.net.FileTrees;
+import org.hopproof.net.Fingerprint;
 import org.hopproof.prover.Prover;
+import org.hopproof.prover.budget.BudgetReport;
 import org.hopproof.prover.budget.BudgetSettings;
+import org.hopproof.prover.budget.LedgerImport;
 import org.hopproof.prover.replication.SharedSettings;
 import org.hopproof.prover.store.Access;
 import org.hopproof.prover.store.Backup;
@@ -58,9 +63,7 @@ class BackupContentTest extends MemberTestBase {
     @Test
     void aBackupOfOneNetworkCarriesItsEnforcementAndLimits() throws IOException {
         BudgetSettings limits = new BudgetSettings(32, 16, 0, 2);
-        NodeConfig config = NodeConfig.load(getConfig(nodeDirectory));
-        config.budget = limits;
-        config.save(getConfig(nodeDirectory));
+        configureLimits(nodeDirectory, limits);
         changeEnforcement(nodeDirectory);
         Path target = addToAnotherHost();
 
@@ -94,6 +97,79 @@ class BackupContentTest extends MemberTestBase {
         assertThat(readCredential(oldDisk, Access.OPERATOR)).isEqualTo(readCredential(nodeDirectory, Access.OPERATOR));
         assertThat(oldDisk.resolve("data/ledger/ledger.snapshot"))
                 .hasSameBinaryContentAs(nodeDirectory.resolve("data/ledger/ledger.snapshot"));
+    }
+
+    @Test
+    void replacingAnOldDiskKeepsTheStricterOfEachLimit() throws IOException {
+        Path oldDisk = root.resolve("old");
+        FileTrees.copySecret(nodeDirectory, oldDisk);
+        configureLimits(oldDisk, new BudgetSettings(32, 12, 1000, null, true));
+        configureLimits(nodeDirectory, new BudgetSettings(0, 16, 0, 2));
+        saveBackup();
+
+        restoreBackup(oldDisk, "--replace");
+        assertThat(NodeConfig.load(getConfig(oldDisk)).budget).isEqualTo(new BudgetSettings(0, 12, 0, 2));
+    }
+
+    private static void configureLimits(Path directory, BudgetSettings limits) throws IOException {
+        NodeConfig config = NodeConfig.load(getConfig(directory));
+        config.budget = limits;
+        config.save(getConfig(directory));
+    }
+
+    @Test
+    void aNewerBackupContinuesAnUnfinishedMove() throws IOException {
+        Prover prover = startNode(nodeDirectory);
+        prover.setPolicy(POLICY).join();
+        saveBackup();
+        Path target = restoreOnAnotherMachine();
+        runCommand(new MoveCommand(), "--config", getConfig(target));
+        Fingerprint movedHost = NodeFiles.load(getConfig(target)).loadFingerprint();
+        prover.setPolicy(new Policy(ASN, new int[] {64502}, new int[0], new int[0]))
+                .join();
+        Files.delete(backupFile);
+        saveBackup();
+
+        restoreBackup(target, "--replace");
+        Prover moved = startNode(target);
+        assertThat(moved.getPolicy().providers()).containsExactly(64502);
+        assertThat(log.getDirectory()
+                        .isHostedBy(
+                                log.getDirectory().findIndex(ASN),
+                                log.getDirectory().findHostIndex(movedHost)))
+                .isTrue();
+        assertThat(moved.getBudget().createReport().parseStatus()).isEqualTo(BudgetReport.Status.OPEN);
+    }
+
+    /** A directory at the path of a ledger's import makes its write fail, as a full disk does. */
+    @Test
+    void aReplacementThatFailsAndIsRepeatedKeepsTheOtherNetworks() throws IOException {
+        startNode(nodeDirectory).setPolicy(POLICY).join();
+        stopNodes();
+        Path target = addToAnotherHost();
+        Path importFile = target.resolve("data/ledger").resolve(LedgerImport.getFileName(ASN));
+        Files.delete(importFile);
+        Files.createDirectories(importFile.resolve("blocking"));
+        assertThatThrownBy(() -> restoreBackup(target, "--replace")).hasCauseInstanceOf(IOException.class);
+        FileTrees.delete(importFile);
+        restoreBackup(target, "--replace");
+
+        try (NodeStore store = NodeStore.open(target.resolve("data"))) {
+            assertThat(store.loadNetworks()).map(StoredNetwork::asn).containsExactlyInAnyOrder(ASN, 64501);
+        }
+    }
+
+    @Test
+    void replacingAStoreKeepsItsLaterChangeOfCustomers() throws IOException {
+        Prover prover = startNode(nodeDirectory);
+        prover.setPolicy(POLICY).join();
+        saveBackup();
+        prover.setPolicy(new Policy(ASN, POLICY.providers(), POLICY.peers(), new int[] {64503}))
+                .join();
+        stopNodes();
+
+        restoreBackup(nodeDirectory, "--replace");
+        assertThat(startNode(nodeDirectory).getPolicy().customers()).containsExactly(64503);
     }
 
     @Test

@@ -4,13 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.nio.file.Path;
-import org.hopproof.net.KnownIssue;
 import org.hopproof.prover.budget.BudgetReport.Status;
 import org.junit.jupiter.api.Test;
 
 class NetworkBackupLedgerTest extends MemberTestBase {
     @Test
-    @KnownIssue
     void backupOfOneNetworkCarriesItsLedger() throws IOException {
         startNode(nodeDirectory).setPolicy(POLICY).join();
         stopNodes();

@@ -198,18 +198,31 @@ public final class Budget {
         int remainingSlot = remainingHosts.indexOf(localHost);
         if (remainingSlot >= 0 && remainingHosts.size() < previousHosts.size()) {
             // This host may have missed a removal, which a later addition hides from the count.
-            setShare(remainingSlot, remainingHosts.size());
+            long waitingHostCount = remainingHosts.stream()
+                    .filter(host -> !host.equals(localHost) && !group.hasAccount(host, asn))
+                    .count();
+            limiter.discardSnapshots(remainingHosts);
+            setShare(remainingSlot, remainingHosts.size(), (int) waitingHostCount);
         }
         setShare(Math.max(0, hosts.indexOf(localHost)), Math.max(1, hosts.size()));
     }
 
     /** Makes this host pay out the share of slot {@code hostSlot} among {@code hostCount} hosts of the network. */
     public void setShare(int hostSlot, int hostCount) {
+        setShare(hostSlot, hostCount, 0);
+    }
+
+    private void setShare(int hostSlot, int hostCount, int waitingHostCount) {
         if (hostSlot < 0 || hostSlot >= hostCount) {
             throw new IllegalArgumentException("hostSlot " + hostSlot + " is outside hostCount " + hostCount);
         }
-        if (limiter.setShare(hostSlot, hostCount)) {
+        boolean isGain = limiter.isGain(hostCount);
+        if (limiter.setShare(hostSlot, hostCount, waitingHostCount)) {
             group.getLedger().commit();
+            if (isGain) {
+                // A copy from before the removed host was added has the whole share unspent.
+                group.requestCheckpoint();
+            }
         }
     }
 

@@ -8,10 +8,13 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.EnumMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
@@ -57,6 +60,12 @@ public final class BudgetGroup implements Closeable {
     /** The checkpoint that the log held for this host when the ledger was opened. */
     private final long loggedCheckpoint;
 
+    /** That of the ledger then, if it was higher. */
+    private final long openedCheckpoint;
+
+    /** The networks in which each other host had an account that was not lost, in its last export. */
+    private final Map<Fingerprint, Set<Integer>> partnerAccounts = new ConcurrentHashMap<>();
+
     private long countersClearedMillis;
     private volatile long coarseWallMillis;
 
@@ -70,8 +79,9 @@ public final class BudgetGroup implements Closeable {
         this.clock = clock;
         this.store = store;
         this.loggedCheckpoint = loggedCheckpoint;
-        long checkpoint = Math.max(content.checkpoint(), loggedCheckpoint);
-        ledger = new Ledger(files, clock, content.timeMillis(), checkpoint, () -> createSnapshotEntries(asn -> true));
+        openedCheckpoint = Math.max(content.checkpoint(), loggedCheckpoint);
+        ledger = new Ledger(
+                files, clock, content.timeMillis(), openedCheckpoint, () -> createSnapshotEntries(asn -> true));
         checkpointer = new LedgerCheckpointer(ledger, maintenance);
         querierCounters = new QuerierCounters(networkCount);
         countersClearedMillis = content.timeMillis();
@@ -164,6 +174,17 @@ public final class BudgetGroup implements Closeable {
         return checkpointer.repeatCheckpoint();
     }
 
+    /** Continues from {@code checkpoint} if that is higher, as that of a host which this one has replaced. */
+    public void raiseCheckpoint(long checkpoint) {
+        ledger.raiseCheckpoint(checkpoint);
+        ledger.commit().thenRun(checkpointer::repeatCheckpoint);
+    }
+
+    /** Makes every earlier copy of the ledger outdated. */
+    void requestCheckpoint() {
+        checkpointer.requestCheckpoint();
+    }
+
     /** Keeps the {@link HostCheckpoint} of {@code host} in the log current until this group is closed. */
     public void startCheckpoints(
             LogMirror mirror,
@@ -208,15 +229,47 @@ public final class BudgetGroup implements Closeable {
                 (budget, snapshot) -> budget.getLimiter().mergeFreeSubjects(snapshot));
     }
 
+    /** Records in which networks {@code partner} has taken up its share, according to its {@code export}. */
+    public void observePartnerLedger(Fingerprint partner, byte[] export) {
+        List<LedgerEntry> entries = LedgerExport.decode(export, 0).entries();
+        Set<Integer> asns = entries.stream().map(LedgerEntry::network).collect(Collectors.toCollection(HashSet::new));
+        entries.stream().filter(entry -> entry.type() == EntryType.LOST).forEach(entry -> asns.remove(entry.network()));
+        partnerAccounts.put(partner, asns);
+    }
+
+    boolean hasAccount(Fingerprint partner, int asn) {
+        return partnerAccounts.getOrDefault(partner, Set.of()).contains(asn);
+    }
+
+    /**
+     * Adds the free subjects of {@code imported}, and replaces the lost account with it unless it is behind {@code
+     * minCheckpoint}.
+     */
+    public CompletableFuture<?> importAccount(LedgerImport imported, long minCheckpoint) {
+        Content content = LedgerExport.decode(imported.export(), ledger.getTimeMillis());
+        return importAccounts(content, (budget, snapshot) -> {
+            if (content.checkpoint() >= minCheckpoint) {
+                budget.restoreAccount(snapshot);
+            }
+            budget.getLimiter().mergeFreeSubjects(snapshot);
+        });
+    }
+
     /**
      * Replaces each lost account with its copy in {@code export}, so that the host resumes with what it had spent. An
-     * export that is behind the checkpoint that the log held for this host is ignored.
+     * export that is behind the checkpoint that the log held for this host is ignored. An account from an old disk that
+     * has paid nothing since is not lost, but learns of hosts that were added since.
      */
     public CompletableFuture<?> restoreLedger(byte[] export) {
         Content content = LedgerExport.decode(export, ledger.getTimeMillis());
         return content.checkpoint() < loggedCheckpoint
                 ? CompletableFuture.completedFuture(null)
-                : importAccounts(content, Budget::restoreAccount);
+                : importAccounts(content, (budget, snapshot) -> {
+                    if (content.checkpoint() >= openedCheckpoint) {
+                        budget.getLimiter().applyMissedShare(snapshot);
+                    }
+                    budget.restoreAccount(snapshot);
+                });
     }
 
     /** Starts each lost account of a host that has never paid from the accounts in the {@code export} of {@code partner}. */

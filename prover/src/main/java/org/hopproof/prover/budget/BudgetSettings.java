@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import java.time.Duration;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.hopproof.core.BadInputException;
 import org.jspecify.annotations.Nullable;
 
@@ -57,6 +58,21 @@ public record BudgetSettings(
     public BudgetSettings(
             int guessLimit, int querierGuessLimit, int publicThreshold, @Nullable Integer disclosureLimit) {
         this(guessLimit, querierGuessLimit, publicThreshold, disclosureLimit, false);
+    }
+
+    /** Returns the stricter of each setting. */
+    public BudgetSettings selectStricter(BudgetSettings other) {
+        return new BudgetSettings(
+                Math.min(guessLimit, other.guessLimit),
+                Math.min(querierGuessLimit, other.querierGuessLimit),
+                publicThreshold == 0 || other.publicThreshold == 0
+                        ? 0
+                        : Math.max(publicThreshold, other.publicThreshold),
+                Stream.of(disclosureLimit, other.disclosureLimit)
+                        .filter(Objects::nonNull)
+                        .min(Integer::compare)
+                        .orElse(null),
+                openPeerings && other.openPeerings);
     }
 
     /** Replaces each null with its default. */

@@ -15,11 +15,23 @@ public record HostCheckpoint(long settingsGeneration, long ledgerCheckpoint) {
         return decode(hostIndex < 0 ? 0 : directory.getLedgerSequence(hostIndex));
     }
 
+    /** Returns the highest of each number among {@code hostIndex} and the hosts of the network at {@code networkIndex}. */
+    public static HostCheckpoint readLatest(Directory directory, int networkIndex, int hostIndex) {
+        HostCheckpoint latest = read(directory, hostIndex);
+        for (int slot = 0; slot < Directory.SLOT_COUNT; slot++) {
+            HostCheckpoint other = read(directory, directory.getHostIndex(networkIndex, slot));
+            latest = new HostCheckpoint(
+                    Math.max(latest.settingsGeneration, other.settingsGeneration),
+                    Math.max(latest.ledgerCheckpoint, other.ledgerCheckpoint));
+        }
+        return latest;
+    }
+
     static HostCheckpoint decode(long sequence) {
         return new HostCheckpoint(sequence >>> Integer.SIZE, Integer.toUnsignedLong((int) sequence));
     }
 
-    long encode() {
+    public long encode() {
         return settingsGeneration << Integer.SIZE | ledgerCheckpoint;
     }
 }

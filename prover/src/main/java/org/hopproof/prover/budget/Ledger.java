@@ -40,6 +40,7 @@ final class Ledger implements Closeable {
     private final Queue<Barrier> barriers = new ConcurrentLinkedQueue<>();
     private final Thread thread = TaskGuard.createThread("budget-ledger", this::runCommitLoop);
     private final AtomicLong version = new AtomicLong();
+    private final AtomicLong minCheckpoint = new AtomicLong();
     private long checkpoint;
     private long savedMillis;
     private volatile long timeMillis;
@@ -106,6 +107,11 @@ final class Ledger implements Closeable {
         return addBarrier(true);
     }
 
+    /** Makes the checkpoint number at least {@code number} from the next commit on. */
+    void raiseCheckpoint(long number) {
+        minCheckpoint.accumulateAndGet(number, Math::max);
+    }
+
     private CompletableFuture<Long> addBarrier(boolean isCheckpoint) {
         CompletableFuture<Long> future = new CompletableFuture<>();
         barriers.add(new Barrier(isCheckpoint, future));
@@ -133,7 +139,8 @@ final class Ledger implements Closeable {
         timeMillis = startMillis + TimeUnit.NANOSECONDS.toMillis(clock.getMonotonicNanos() - startNanos);
         boolean isCheckpoint = waiting.stream().anyMatch(Barrier::isCheckpoint);
         boolean isClockDue = timeMillis - savedMillis >= CLOCK_SAVE_INTERVAL_MILLIS;
-        if (batch.isEmpty() && !isCheckpoint && !isClockDue && !hasFailed) {
+        checkpoint = Math.max(checkpoint, minCheckpoint.get());
+        if (batch.isEmpty() && !isCheckpoint && !isClockDue && !hasFailed && checkpoint == durableCheckpoint) {
             waiting.forEach(barrier -> barrier.future().complete(checkpoint));
             return;
         }

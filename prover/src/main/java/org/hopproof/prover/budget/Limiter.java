@@ -49,6 +49,9 @@ final class Limiter {
     /** The snapshots that other hosts have sent to a new host, until it has one from each. */
     private Map<Fingerprint, List<LedgerEntry>> partnerSnapshots = Map.of();
 
+    /** The most hosts among which this process has seen the limits divided. */
+    private int maxHostCount;
+
     private BudgetSettings settings;
     private Status loggedStatus = Status.OPEN;
     private volatile int[] neighbors = NO_SUBJECTS;
@@ -71,6 +74,7 @@ final class Limiter {
         this.ledger = ledger;
         this.checkpointer = checkpointer;
         this.settings = settings;
+        maxHostCount = account.share.hostCount();
         publishFreeSubjects();
     }
 
@@ -280,17 +284,18 @@ final class Limiter {
     }
 
     /** What the share gains counts as spent, since the host that had it may have paid it out. Returns whether it changed. */
-    synchronized boolean setShare(int hostSlot, int hostCount) {
+    synchronized boolean setShare(int hostSlot, int hostCount, int waitingHostCount) {
+        maxHostCount = Math.max(maxHostCount, hostCount);
         Share previous = account.share;
-        Share share = previous.reassign(hostSlot, hostCount);
+        Share share = previous.reassign(hostSlot, hostCount, waitingHostCount);
         if (share.equals(previous)) {
             return false;
         }
         long nowMillis = ledger.getTimeMillis();
         long spentMillis = Math.max(0, account.refillEndMillis.get(ALL_QUERIERS) - nowMillis);
         // The limit may be lower now than when a removed host paid, so this fraction does not depend on it.
-        long newSpentMillis = WINDOW_MILLIS
-                - (WINDOW_MILLIS - spentMillis) * Math.min(hostCount, previous.hostCount()) / previous.hostCount();
+        long newSpentMillis =
+                WINDOW_MILLIS - previous.scaleUsableAmount(WINDOW_MILLIS - spentMillis, hostCount, waitingHostCount);
         int previousLimit = getChargeLimit(ALL_QUERIERS);
         int limit = share.divideLimit(settings.computeChargeLimit());
         if (limit > previousLimit) {
@@ -302,20 +307,40 @@ final class Limiter {
             recordEntry(EntryType.BUCKET, 0, ALL_QUERIERS, nowMillis + newSpentMillis);
         }
         recordEntry(share.toEntry(EntryType.SHARE, account.asn, 0));
-        if (hostCount < previous.hostCount() && canInherit()) {
-            // Each other host gave up 1 / (n * (n - 1)) of the limit, but one that never replied may have paid that
-            // part.
-            int divisor = previous.hostCount() * (previous.hostCount() - 1) / partnerSnapshots.size();
-            replaceAccount(partnerSnapshots.values(), new Share(previous.hostSlot(), divisor, 0));
-        }
+        inheritIfComplete();
         refreshBuckets();
         return true;
+    }
+
+    /** Returns whether an account that is not lost has a larger share among {@code hostCount} hosts. */
+    synchronized boolean isGain(int hostCount) {
+        return !account.isLost && hostCount < account.share.hostCount();
+    }
+
+    /** Forfeits the shares of hosts that {@code snapshot}, a copy of this account, shows and this process has not seen. */
+    synchronized void applyMissedShare(List<LedgerEntry> snapshot) {
+        Share present = account.share;
+        int hostCount = readHostCount(snapshot);
+        if (!account.isLost && hostCount > maxHostCount) {
+            setShare(present.hostSlot(), hostCount, 0);
+            setShare(present.hostSlot(), present.hostCount(), 0);
+            checkpointer.requestCheckpoint();
+        }
+    }
+
+    /** Returns 0 for a snapshot from version 0.3.0, which has no share. */
+    private static int readHostCount(List<LedgerEntry> snapshot) {
+        return snapshot.stream()
+                .filter(entry -> entry.type() == EntryType.RESET)
+                .mapToInt(entry -> Share.fromEntry(entry).hostCount())
+                .max()
+                .orElse(0);
     }
 
     /** Reduces the share to one of {@code hostCount}, unless it is smaller already. */
     synchronized void reduceShare(int hostCount) {
         if (hostCount > account.share.hostCount()) {
-            setShare(account.share.hostSlot(), hostCount);
+            setShare(account.share.hostSlot(), hostCount, 0);
         }
     }
 
@@ -364,7 +389,7 @@ final class Limiter {
     /** Replaces a lost account with a current snapshot of it, unless that is lost too. */
     synchronized void restoreAccount(List<LedgerEntry> snapshot) {
         if (account.isLost && !isLost(snapshot)) {
-            replaceAccount(List.of(snapshot), account.share);
+            replaceAccount(List.of(snapshot));
         }
     }
 
@@ -387,31 +412,37 @@ final class Limiter {
         }
         partnerSnapshots = new HashMap<>(partnerSnapshots);
         partnerSnapshots.put(partner, entries);
-        if (canInherit()) {
-            replaceAccount(partnerSnapshots.values(), account.share);
+        inheritIfComplete();
+    }
+
+    /** A snapshot from before a removal does not count, since it lacks what the removed host may have paid. */
+    private void inheritIfComplete() {
+        List<List<LedgerEntry>> snapshots = partnerSnapshots.values().stream()
+                .filter(snapshot -> readHostCount(snapshot) <= account.share.hostCount())
+                .toList();
+        boolean hasAccount =
+                snapshots.stream().flatMap(List::stream).anyMatch(entry -> entry.type() == EntryType.RESET);
+        if (account.isLost && hasAccount && snapshots.size() >= account.share.hostCount() - 1) {
+            replaceAccount(snapshots);
         }
     }
 
-    private boolean canInherit() {
-        boolean hasAccount = partnerSnapshots.values().stream()
-                .flatMap(List::stream)
-                .anyMatch(entry -> entry.type() == EntryType.RESET);
-        return account.isLost && hasAccount && partnerSnapshots.size() >= account.share.hostCount() - 1;
+    /** Forgets the snapshots of hosts other than {@code hosts}, and those that do not show their share. */
+    synchronized void discardSnapshots(List<Fingerprint> hosts) {
+        partnerSnapshots = partnerSnapshots.entrySet().stream()
+                .filter(entry -> hosts.contains(entry.getKey()) && readHostCount(entry.getValue()) > 0)
+                .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue));
     }
 
     private static boolean isLost(List<LedgerEntry> snapshot) {
         return snapshot.stream().anyMatch(entry -> entry.type() == EntryType.LOST);
     }
 
-    /**
-     * Takes the most that any of {@code snapshots} has spent, and carries it over to the present share.
-     *
-     * @param maxShare the largest share of which the unspent fraction is kept
-     */
-    private void replaceAccount(Collection<List<LedgerEntry>> snapshots, Share maxShare) {
+    /** Takes the most that any of {@code snapshots} has spent, and carries it over to the present share. */
+    private void replaceAccount(Collection<List<LedgerEntry>> snapshots) {
         partnerSnapshots = Map.of();
         Share present = account.share;
-        Share saved = maxShare.withForfeitedParts(0);
+        Share saved = present.withForfeitedParts(0);
         long resetMillis = 0;
         recordEntry(EntryType.CLEAR, 0, 0, 0);
         for (LedgerEntry entry : snapshots.stream().flatMap(List::stream).toList()) {
@@ -426,7 +457,8 @@ final class Limiter {
             }
         }
         recordEntry(saved.toEntry(EntryType.SHARE, account.asn, 0));
-        setShare(present.hostSlot(), present.hostCount());
+        maxHostCount = Math.max(maxHostCount, saved.hostCount());
+        setShare(present.hostSlot(), present.hostCount(), 0);
         // RESTORED comes last, so that a torn commit leaves the account lost.
         recordEntry(EntryType.RESTORED, 0, 0, resetMillis);
         publishFreeSubjects();

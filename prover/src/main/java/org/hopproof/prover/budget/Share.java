@@ -31,9 +31,22 @@ record Share(int hostSlot, int hostCount, int forfeitedParts) {
         return (int) ((long) divideLimit(total) * (PART_COUNT - forfeitedParts) / PART_COUNT);
     }
 
-    /** Returns this host's share among other hosts. What it gains from removed ones is forfeited. */
-    Share reassign(int newHostSlot, int newHostCount) {
-        long usableParts = (long) (PART_COUNT - forfeitedParts) * Math.min(newHostCount, hostCount) / hostCount;
+    /**
+     * Returns the part of {@code amount}, which is in proportion to this share, that stays usable among {@code
+     * newHostCount} hosts. What removed hosts had is forfeited.
+     *
+     * @param waitingHostCount the remaining hosts that have yet to start from this host's fraction. They have taken
+     *     nothing from the removed ones, which may therefore have paid a larger share
+     */
+    long scaleUsableAmount(long amount, int newHostCount, int waitingHostCount) {
+        return newHostCount >= hostCount
+                ? amount
+                : amount * (newHostCount - waitingHostCount) / (hostCount - waitingHostCount);
+    }
+
+    /** Returns this host's share among other hosts; see {@link #scaleUsableAmount}. */
+    Share reassign(int newHostSlot, int newHostCount, int waitingHostCount) {
+        long usableParts = scaleUsableAmount(PART_COUNT - forfeitedParts, newHostCount, waitingHostCount);
         return new Share(newHostSlot, newHostCount, (int) (PART_COUNT - usableParts));
     }
 

@@ -357,7 +357,14 @@ public final class Replicator implements AutoCloseable {
                 return CompletableFuture.completedFuture(response);
             }
             store.saveLedgerCopy(client, ledger);
-            return budgets.mergeFreeSubjects(ledger).thenApply(unused -> response);
+            budgets.observePartnerLedger(client, ledger);
+            // A new host that waited for a failed one starts from the ledger that follows its removal.
+            CompletableFuture<?> inherited = local.hasLoggedLedger()
+                    ? CompletableFuture.completedFuture(null)
+                    : budgets.inheritLedger(client, ledger);
+            return inherited
+                    .thenCompose(unused -> budgets.mergeFreeSubjects(ledger))
+                    .thenApply(unused -> response);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

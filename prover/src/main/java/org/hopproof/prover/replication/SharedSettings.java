@@ -271,14 +271,24 @@ public final class SharedSettings {
             // Also for a network that the log does not bind to this host now, as after a second admission.
             localAsns.forEach(asn -> requireGeneration(asn, host, ownGeneration));
         }
+        applyMarkers(computeSnapshots(markers), minGeneration);
+        saveIfUnsaved();
+    }
+
+    /** Continues from {@code minGeneration} if that is higher, as that of a host which this one has replaced. */
+    public void raiseGeneration(long minGeneration) {
+        if (minGeneration > generation) {
+            applyMarkers(new HashMap<>(), minGeneration);
+        }
+    }
+
+    private synchronized void applyMarkers(Map<Integer, Snapshot> changed, long minGeneration) {
         generation = Math.max(generation, minGeneration);
-        Map<Integer, Snapshot> changed = computeSnapshots(markers);
         addOwnMarkers(changed, generation);
         networks.putAll(changed);
         if (!changed.isEmpty()) {
             isUnsaved.set(true);
         }
-        saveIfUnsaved();
     }
 
     private boolean isOwnMarkerBehind(int asn, Snapshot snapshot) {

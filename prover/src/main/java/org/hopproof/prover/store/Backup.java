@@ -37,7 +37,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param hostKey the host's PEM file; absent from the backup of one network, since it speaks for the others too
  * @param files the configuration and the profiles, by the name of their role
- * @param ledgerFiles the budget ledger's files by name; the log shows whether they are still current
+ * @param ledgerFiles the budget ledger's files by name, or one network's import; the log shows whether they are still current
  * @param sharedSettings the encoded enforcement settings; absent before version 4
  * @param requests the changes that commands have queued in the store
  * @param movingAsns the networks that {@code move} has requested

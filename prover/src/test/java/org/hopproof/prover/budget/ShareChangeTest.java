@@ -12,8 +12,13 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.hopproof.net.FileTrees;
 import org.hopproof.net.Fingerprint;
@@ -21,16 +26,23 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** No change of a network's hosts, and no loss of a disk, refills its limits. */
 class ShareChangeTest {
+    private static final int DISCLOSURE_LIMIT = 4;
     private static final BudgetSettings CLOSED = new BudgetSettings(0, 16, 1000, null);
 
     private final List<BudgetFixture> started = new ArrayList<>();
 
     /** The network's hosts by slot. */
     private final List<BudgetFixture> hosts = new ArrayList<>();
+
+    private final Map<BudgetFixture, Fingerprint> fingerprints = new HashMap<>();
+
+    /** The hosts among which each host last divided the limits. */
+    private final Map<BudgetFixture, List<Fingerprint>> assignedHosts = new HashMap<>();
 
     @TempDir
     private Path root;
@@ -58,6 +70,7 @@ class ShareChangeTest {
         addHosts(3);
         int chargeCount = hosts.get(1).spendBudget();
         hosts.get(2).restart();
+        exchangeLedgers();
         removeHost(1);
 
         assertThat(chargeCount + spendAllShares()).isBetween(CHARGE_LIMIT - 1, CHARGE_LIMIT);
@@ -85,20 +98,47 @@ class ShareChangeTest {
         assertThat(chargeCount + spendAllShares()).isBetween(CHARGE_LIMIT - 1, CHARGE_LIMIT);
     }
 
-    @Test
-    void aReplacementInheritsOnceTheFailedHostIsRemoved() throws IOException {
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aReplacementInheritsOnceTheFailedHostIsRemoved(boolean startsBeforeTheRemoval) throws IOException {
+        // With 24 charges, rounding hides no sixth of the limit.
+        BudgetSettings settings = new BudgetSettings(96, 16, 1000, null);
         addHosts(2);
+        hosts.forEach(host -> host.budget.setSettings(settings).join());
         int chargeCount = hosts.get(1).spendBudget();
         BudgetFixture replacement = addLostHost();
-        replacement
-                .group
-                .inheritLedger(new Fingerprint("0".repeat(64)), exportLedger(hosts.get(0)))
-                .join();
-        assertThat(replacement.budget.createReport().parseStatus()).isEqualTo(BudgetReport.Status.LEDGER_LOST);
+        replacement.budget.setSettings(settings).join();
+        if (startsBeforeTheRemoval) {
+            inheritLedger(replacement, hosts.get(0));
+        }
         removeHost(1);
+        assertThat(replacement.getStatus()).isEqualTo(BudgetReport.Status.LEDGER_LOST);
+        inheritLedger(replacement, hosts.get(0));
 
-        assertThat(replacement.sendQuestion(QUERIER, PROVIDER).isAnswered()).isTrue();
+        assertThat(chargeCount).isEqualTo(12);
+        assertThat(hosts.stream().map(BudgetFixture::spendBudget)).containsExactly(6, 6);
+    }
+
+    @Test
+    void oldDiskLearnsFromItsCopyOfAHostThatWasAddedAndRemoved() throws IOException {
+        addHosts(2);
+        BudgetFixture first = hosts.get(0);
+        Path backup = copyLedger(first);
+        List<Fingerprint> hostsOfBackup = assignedHosts.get(first);
+        addHosts(1);
+        int chargeCount = hosts.get(2).spendBudget();
+        byte[] copy = exportLedger(first);
+        first.close();
+        hosts.remove(2);
+        assignShare(hosts.get(1));
+
+        restartOn(first, backup);
+        assignedHosts.put(first, hostsOfBackup);
+        assignShares();
+        first.group.restoreLedger(copy).join();
         assertThat(chargeCount + spendAllShares()).isLessThanOrEqualTo(CHARGE_LIMIT);
+        assertThat(first.getStatus()).isEqualTo(BudgetReport.Status.EXHAUSTED);
+        assertThat(first.budget.createReport().queriers()).hasSize(2);
     }
 
     @Test
@@ -177,22 +217,141 @@ class ShareChangeTest {
         assertThat(chargeCount + spendAllShares()).isLessThanOrEqualTo(CHARGE_LIMIT);
     }
 
+    /** Unlike {@link #randomChangesKeepTheChargesWithinTheLimit}, it spends whole shares between the changes. */
+    @ParameterizedTest
+    @MethodSource("listSeeds")
+    void randomMovesRestoresAndClocksRefillNothing(int seed) throws IOException {
+        Random random = new Random(seed);
+        boolean countsDisclosures = seed % 3 == 0;
+        BudgetSettings settings = new BudgetSettings(32, 16, 0, countsDisclosures ? DISCLOSURE_LIMIT : null);
+        addHosts(1 + random.nextInt(3));
+        Map<BudgetFixture, Path> backups = new HashMap<>();
+        Set<Integer> disclosed = new HashSet<>();
+        int chargeCount = 0;
+        for (int step = 0; step <= 16; step++) {
+            hosts.forEach(host -> host.budget.setSettings(settings).join());
+            int slot = random.nextInt(hosts.size());
+            BudgetFixture host = hosts.get(slot);
+            if (!backups.containsKey(host)) {
+                backups.put(host, copyLedger(host));
+            }
+            switch (step == 16 ? -1 : random.nextInt(7)) {
+                case 0 -> addHosts(hosts.size() < 3 ? 1 : 0);
+                case 1 -> removeHost(hosts.size() > 1 ? slot : -1);
+                case 2 -> replaceFailedHost(slot);
+                case 3 -> moveNetwork(host, random.nextBoolean() ? backups.get(host) : copyLedger(host));
+                case 4 -> {
+                    byte[] copy = exportLedger(host);
+                    restartOn(host, backups.get(host));
+                    // A host that restores an old disk reduces its share to the hosts in the log.
+                    host.budget.reduceShare(hosts.size());
+                    assignShares();
+                    if (hosts.size() > 1) {
+                        host.group.restoreLedger(copy).join();
+                    }
+                }
+                case 5 -> {
+                    host.wallMillis.addAndGet(
+                            Duration.ofDays(random.nextInt(-90, 90)).toMillis());
+                    host.restart();
+                }
+                default -> {
+                    for (BudgetFixture spender : step == 16 ? hosts : List.of(host)) {
+                        if (countsDisclosures) {
+                            List<Integer> subjects = new ArrayList<>(List.of(1, 2, 3, 11, 12, 13));
+                            Collections.shuffle(subjects, random);
+                            subjects.stream()
+                                    .filter(subject -> spender.sendQuestionWithLinkToken(QUERIER, subject)
+                                            .isAnswered())
+                                    .forEach(disclosed::add);
+                        } else {
+                            chargeCount += spender.spendBudget();
+                        }
+                    }
+                }
+            }
+            exchangeLedgers();
+        }
+        assertThat(chargeCount).isLessThanOrEqualTo(CHARGE_LIMIT);
+        assertThat(disclosed).hasSizeLessThanOrEqualTo(DISCLOSURE_LIMIT);
+    }
+
+    static IntStream listSeeds() {
+        return IntStream.rangeClosed(1, 24);
+    }
+
+    /** The replacement is added first, and hears from the others only after the removal. */
+    private void replaceFailedHost(int slot) throws IOException {
+        if (hosts.size() == 2) {
+            BudgetFixture replacement = addLostHost();
+            removeHost(slot);
+            inheritLedger(replacement, hosts.get(0));
+        }
+    }
+
+    /** A host with a new key takes over with {@code ledger}, a copy of that of {@code source}, and drops the others. */
+    private void moveNetwork(BudgetFixture source, Path ledger) throws IOException {
+        BudgetFixture moved = createHost();
+        moved.savedState = source.savedState;
+        moved.loggedCheckpoint.set(source.loggedCheckpoint.get());
+        FileTrees.copySecret(ledger, moved.directory);
+        moved.restart();
+        moved.budget.reduceShare(hosts.size());
+        hosts.clear();
+        hosts.add(moved);
+        assignShares();
+    }
+
+    private Path copyLedger(BudgetFixture host) throws IOException {
+        host.close();
+        Path copy = Files.createTempDirectory(root, "copy").resolve("ledger");
+        FileTrees.copySecret(host.directory, copy);
+        host.restart();
+        return copy;
+    }
+
+    private static void restartOn(BudgetFixture host, Path ledger) throws IOException {
+        host.close();
+        FileTrees.delete(host.directory);
+        FileTrees.copySecret(ledger, host.directory);
+        host.restart();
+    }
+
     /** The later hosts reply first. */
     private void addHosts(int count) throws IOException {
         for (int index = 0; index < count; index++) {
             BudgetFixture added = addLostHost();
             for (int slot = hosts.size() - 2; slot >= 0; slot--) {
-                added.group
-                        .inheritLedger(new Fingerprint("%064x".formatted(slot)), exportLedger(hosts.get(slot)))
-                        .join();
+                inheritLedger(added, hosts.get(slot));
             }
+            exchangeLedgers();
         }
+    }
+
+    private void inheritLedger(BudgetFixture added, BudgetFixture partner) {
+        added.group
+                .inheritLedger(fingerprints.get(partner), exportLedger(partner))
+                .join();
+    }
+
+    /** Also waits until the log has each host's checkpoint. */
+    private void exchangeLedgers() {
+        for (BudgetFixture sender : hosts) {
+            sender.group.repeatCheckpoint().join();
+            hosts.forEach(host -> host.group.observePartnerLedger(fingerprints.get(sender), exportLedger(sender)));
+        }
+    }
+
+    private BudgetFixture createHost() {
+        BudgetFixture host = new BudgetFixture(root.resolve("host" + started.size()));
+        fingerprints.put(host, new Fingerprint("%064x".formatted(started.size())));
+        started.add(host);
+        return host;
     }
 
     /** The account of the network's first host is not lost. */
     private BudgetFixture addLostHost() throws IOException {
-        BudgetFixture added = new BudgetFixture(root.resolve("host" + started.size()));
-        started.add(added);
+        BudgetFixture added = createHost();
         added.start(BudgetSettings.DEFAULT);
         if (!hosts.isEmpty()) {
             restartWithoutLedger(added);
@@ -203,14 +362,20 @@ class ShareChangeTest {
     }
 
     private void removeHost(int slot) {
-        hosts.remove(slot);
-        assignShares();
+        if (slot >= 0) {
+            hosts.remove(slot);
+            assignShares();
+        }
     }
 
     private void assignShares() {
-        for (int slot = 0; slot < hosts.size(); slot++) {
-            hosts.get(slot).budget.setShare(slot, hosts.size());
-        }
+        hosts.forEach(this::assignShare);
+    }
+
+    private void assignShare(BudgetFixture host) {
+        List<Fingerprint> present = hosts.stream().map(fingerprints::get).toList();
+        host.budget.assignShare(fingerprints.get(host), assignedHosts.getOrDefault(host, present), present);
+        assignedHosts.put(host, present);
     }
 
     private int spendAllShares() {
