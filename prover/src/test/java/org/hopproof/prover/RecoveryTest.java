@@ -35,6 +35,7 @@ import org.hopproof.prover.budget.Budget;
 import org.hopproof.prover.budget.BudgetSettings;
 import org.hopproof.prover.store.Access;
 import org.hopproof.prover.store.DataDirectoryLock;
+import org.hopproof.prover.store.Database;
 import org.hopproof.prover.store.NodeStore;
 import org.hopproof.prover.store.SecretsRequest;
 import org.hopproof.prover.store.StoredCommitment;
@@ -270,11 +271,13 @@ class RecoveryTest extends ProverTestBase {
         byte[] oldStore = host.readStoreFile();
         host.getProver(1).getBudget().setBlocked(QUERIER, true).join();
         host.stop();
-        Path ledger = host.dataDirectory.resolve(ProverGroup.LEDGER_DIRECTORY);
-        Files.move(ledger, ledger.resolveSibling("moved"));
-        Files.createFile(ledger);
+        Path storeFile = Files.write(host.dataDirectory.resolve(NodeStore.FILE_NAME), oldStore);
+        // The committer reads this table after the first sync, and so fails before its first round.
+        try (Database database = new Database(storeFile)) {
+            database.executeStatement("DROP TABLE move_requests");
+        }
 
-        assertThatThrownBy(() -> host.restartFrom(oldStore)).hasCauseInstanceOf(IOException.class);
+        assertThatThrownBy(host::start).hasCauseInstanceOf(IOException.class);
         assertThat(host.getProver(1).authenticate(fixture.networks.get(1).routerCredential()))
                 .isNull();
     }
