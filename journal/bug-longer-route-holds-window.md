@@ -6,6 +6,16 @@ The journal listed it at 72a28ff1, where a model had eased its test from 60 to 7
 
 **Fix.** `LookupWindow` measures a base delay at its minimum size. [lookup-overload.md](lookup-overload.md#the-base-delay) has the rules, the failed options and the cost.
 
-**Still open.** Two relays that each send just over 400 results a second cannot be told from overloaded ones, and hold an event loop to that rate.
+**The limit.** Two relays that each send just over 400 results a second hold an event loop to that rate, and its other updates are refused as `overloaded`.
+A live question cannot help: its reply crosses one of the same two links, and is as long as a result. A relay that throttles on purpose can throttle those too.
+Two changes that turn the excess into misses were tried, at 5,000 lookups a second for 5 s of virtual time. In the last two columns a miss costs each relay one result.
+
+| Change | Answers and misses of 25,000, at 450 a second | The same at 700 | Sealed answers at 450, of 4,500 | At 1,000, of 10,000 |
+|---|---|---|---|---|
+| None | 4,490 | 6,990 | 4,498 | 9,999 |
+| A relay counts as busy from 600 results a second | 20,693 | 6,990 | 88 | 9,999 |
+| Lookups beyond the minimum window miss at once | 16,883 | 25,000 | 152 | 389 |
+
+The first only moves the limit. The second brings back the collapse under overload. `ThrottledLookupTest` stays a known issue; it treats a miss as free.
 
 **Test.** `LookupOverloadTest.windowFollowsARouteThatBecomesLongerUnderLoad`, at ten round trips from 20 to 150 ms.

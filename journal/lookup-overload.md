@@ -58,6 +58,7 @@ Its test had been eased from 60 to 70 ms, and now covers ten round trips from 20
 - **The least delay of 100 ms at the minimum window becomes the base**, at a result that follows a gap of 15 ms. Without the gap, relays of 1,000/s had their own queue adopted, and 81% were in time.
 - **The base falls while a full window gets late results.** Otherwise one host's long base sustains a queue that the next one adopts.
 - **A window that is under a third full assumes a base of 30 ms.** A measurement defers about half a second of lookups, which jitter should not cost.
+- **The least delay of a second in which the window was never full becomes the base**, up to 60 ms. [bug-late-window-recovery.md](bug-late-window-recovery.md) has the reason and the figures.
 
 `LookupSimulation` runs many hosts in virtual time, with one seed. A lookup is timely within 90 ms of its arrival, deferral included. The loss is the share of 5 s at 10,000/s that is timely with a fixed
 window of 2,048 but not with this one. In the overloads each relay sends 40,000/s from one unbounded FIFO queue, a host defers for up to 30 ms, and the figure is the timely share of the capacity. Only the first and the last option were kept as code.
@@ -92,4 +93,3 @@ A delay that grows by over 60 ms costs about half a second of lookups. Beyond th
 Overloaded relays whose route has also grown to 40 ms are used to 79 to 89% by 16 hosts and to 58% by one (with the threshold, 92 to 100% and 50%). One host uses overloaded relays 100 ms away to 94% (100%).
 The minimum windows of 80 event loops alone fill the FIFO queues of two such relays for 64 ms, and at 1.2 times the capacity none is in time. 27% are then answered (100%, all late). With hosts that join during the overload, almost none is in time for 40 at twice the capacity or 16 at ten times, as with the threshold. Relays that serve their connections in turn answer 100%.
 The runs on real connections predate the base delay. The first burst of an overload can still fill the whole window. The run on 1,000 machines was not repeated.
-[bug-late-window-recovery.md](bug-late-window-recovery.md) has a further case.

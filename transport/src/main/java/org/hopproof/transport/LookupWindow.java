@@ -11,7 +11,9 @@ import org.hopproof.relay.link.Timing;
  * drain it together. A delay that persists at the minimum window is therefore no queue of theirs, and becomes the base.
  *
  * A host whose base delay is too long would sustain a queue that the others adopt in turn. So the base delay decreases
- * while a full window gets late results. See journal/lookup-overload.md.
+ * while a full window gets late results. On a route whose jitter straddles the limit of lateness, the window would drift
+ * to its minimum only after seconds. So a moderate delay that persists while the window limits nothing also becomes the
+ * base. See journal/lookup-overload.md.
  */
 /** The number of lookups that one event loop should have outstanding. Confined to that event loop. */
 final class LookupWindow {
@@ -30,6 +32,12 @@ final class LookupWindow {
     private static final int MIN_RESULT_GAP_MILLIS = 15;
 
     private static final int BASE_DECREMENT_MILLIS = 2;
+
+    /** From this delay on, nearly all results are late, so the window reaches its minimum at once. It also bounds a queue that is mistaken for a route. */
+    private static final int MAX_UNLIMITED_DELAY_MILLIS =
+            DEFAULT_BASE_DELAY_MILLIS + Timing.RETRY_MILLIS - Timing.TIMER_MILLIS;
+
+    private static final int UNLIMITED_SPAN_MILLIS = 1_000;
 
     private static final int PING_SPAN_MILLIS = (RoundTripEstimator.WINDOW_SIZE - 1) * Timing.REPLY_TIMEOUT_MILLIS;
 
@@ -50,6 +58,11 @@ final class LookupWindow {
 
     /** Since {@link #drainedMillis} was 0. The minimum leaves out the peaks of a shared queue. */
     private int minDrainedDelayMillis;
+
+    /** The time for which the window has not been full, up to {@link #UNLIMITED_SPAN_MILLIS}, and the least delay in it. */
+    private int unlimitedMillis;
+
+    private int minUnlimitedDelayMillis = Integer.MAX_VALUE;
 
     LookupWindow(LookupClock clock) {
         this.clock = clock;
@@ -74,6 +87,7 @@ final class LookupWindow {
         }
         lastDelayMillis = Math.max(0, waitMillis - roundTripMillis);
         minDrainedDelayMillis = drainedMillis == 0 ? lastDelayMillis : Math.min(minDrainedDelayMillis, lastDelayMillis);
+        minUnlimitedDelayMillis = Math.min(minUnlimitedDelayMillis, lastDelayMillis);
         if (!isLate(lastDelayMillis)) {
             baseDelayMillis = Math.min(baseDelayMillis, lastDelayMillis + DEFAULT_BASE_DELAY_MILLIS);
             size = Math.min(MAX_WINDOW_SIZE, size + 1);
@@ -110,7 +124,19 @@ final class LookupWindow {
             baseDelayMillis = Math.max(0, baseDelayMillis - BASE_DECREMENT_MILLIS);
         }
         excessLateCount = 0;
+        adoptUnlimitedDelay(elapsedMillis, pendingCount >= size);
         boolean isDrained = size == MIN_SIZE && pendingCount <= MAX_DRAINED_COUNT;
         drainedMillis = Math.max(0, drainedMillis + (isDrained ? elapsedMillis : -elapsedMillis / 2));
+    }
+
+    private void adoptUnlimitedDelay(int elapsedMillis, boolean isFull) {
+        unlimitedMillis += elapsedMillis;
+        if (isFull || unlimitedMillis >= UNLIMITED_SPAN_MILLIS) {
+            if (!isFull && minUnlimitedDelayMillis <= MAX_UNLIMITED_DELAY_MILLIS) {
+                baseDelayMillis = Math.max(baseDelayMillis, minUnlimitedDelayMillis + Timing.TIMER_MILLIS);
+            }
+            unlimitedMillis = 0;
+            minUnlimitedDelayMillis = Integer.MAX_VALUE;
+        }
     }
 }

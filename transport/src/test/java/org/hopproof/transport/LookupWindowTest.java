@@ -3,7 +3,6 @@ package org.hopproof.transport;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
-import org.hopproof.net.KnownIssue;
 import org.hopproof.transport.LookupSimulation.Statistics;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -119,7 +118,6 @@ class LookupWindowTest {
 
     @ParameterizedTest
     @ValueSource(ints = {35, 40, 50})
-    @KnownIssue
     void callerThatExceedsTheWindowHasRecoveredThreeSecondsAfterTheRouteGrew(int roundTripMillis) throws IOException {
         double loss = measureLoss(2, 2, simulation -> {
             simulation.lookupsPerPath = 3;
