@@ -11,4 +11,5 @@ dedicated thread or an event loop, halts a daemon with status 1.
 
 **Cost.** A daemon restarts where it used to run on in part.
 
-**Test.** `TaskGuardTest` covers the wrapper. No test plants a failure in each of its users.
+**Tests.** `TaskGuardTest` covers the wrapper, and kills a thread and an event loop of a process. `ReconnectionTest` plants a failure in the ticks of a relay and of a host.
+For the other tasks, `ArchitectureTest` checks that each method which schedules a periodic task also guards it.

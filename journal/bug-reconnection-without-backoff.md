@@ -9,5 +9,6 @@ dials the relay, and at most 5 s. Up to ten of them reconnect as before.
 
 **Cost.** In a large federation a link to a restarted relay may take 5 s longer. Messages use the other relay meanwhile.
 
-**Test.** `ConnectBackoffTest`. A lab with 40 relays, 2 hosts and 500 networks on 4 cores of a busy machine started and filled in 171 s with the backoff.
+**Tests.** `ConnectBackoffTest`, and `ReconnectionTest` with a real host and a real relay that dial a failing one.
+A lab with 40 relays, 2 hosts and 500 networks on 4 cores of a busy machine started and filled in 171 s with the backoff.
 That is one run, with none of 0.3.0 beside it, and the 300 machines were not run again.

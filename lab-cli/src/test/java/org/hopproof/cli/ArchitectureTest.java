@@ -5,6 +5,7 @@ import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.sli
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.tngtech.archunit.core.domain.JavaClasses;
+import com.tngtech.archunit.core.domain.JavaCodeUnit;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
 import java.io.IOException;
@@ -20,6 +21,7 @@ class ArchitectureTest {
     private static final Pattern MODULE_ELEMENT = Pattern.compile("<module>(.+)</module>");
     private static final Pattern DEPENDENCY_ELEMENT =
             Pattern.compile("<artifactId>hopproof-(?!parent)(.+)</artifactId>");
+    private static final String PERIODIC_METHODS = "scheduleWithFixedDelay|scheduleAtFixedRate";
     private static final JavaClasses CLASSES = new ClassFileImporter()
             .withImportOption(ImportOption.Predefined.DO_NOT_INCLUDE_TESTS)
             .withImportOption(location -> !location.contains("-tests.jar"))
@@ -109,6 +111,29 @@ class ArchitectureTest {
                 .orShould()
                 .callMethod(System.class, "currentTimeMillis")
                 .check(CLASSES);
+    }
+
+    /** An executor cancels a periodic task that throws, and tells nobody. Of the two exceptions, one only reads the clock, and the other guards each of its steps. */
+    @Test
+    void everyPeriodicTaskOfTheProductIsGuarded() {
+        List<JavaCodeUnit> schedulers = CLASSES.stream()
+                .filter(type ->
+                        !type.getName().matches("org\\.hopproof\\.(lab\\..*|.*\\.(EventLoopMonitor|BundleService))"))
+                .flatMap(type -> type.getCodeUnits().stream())
+                .filter(method -> countCalls(method, PERIODIC_METHODS) > 0)
+                .toList();
+
+        assertThat(schedulers)
+                .isNotEmpty()
+                .allSatisfy(method -> assertThat(countCalls(method, "guardTask"))
+                        .as("the calls of guardTask in %s", method.getFullName())
+                        .isGreaterThanOrEqualTo(countCalls(method, PERIODIC_METHODS)));
+    }
+
+    private static long countCalls(JavaCodeUnit caller, String namePattern) {
+        return caller.getMethodCallsFromSelf().stream()
+                .filter(call -> call.getName().matches(namePattern))
+                .count();
     }
 
     @Test

@@ -2,6 +2,13 @@ package org.hopproof.net;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.netty.channel.IoEvent;
+import io.netty.channel.IoEventLoop;
+import io.netty.channel.IoRegistration;
+import io.netty.channel.epoll.Epoll;
+import io.netty.channel.epoll.EpollIoHandle;
+import io.netty.channel.epoll.EpollIoOps;
+import io.netty.channel.unix.FileDescriptor;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.concurrent.CountDownLatch;
@@ -19,8 +26,12 @@ class TaskGuardTest {
     static final class FailingDaemon {
         private FailingDaemon() {}
 
-        public static void main(String[] arguments) throws InterruptedException {
+        public static void main(String[] arguments) throws Exception {
             TaskGuard.enableHalt();
+            if (arguments[0].equals("event loop")) {
+                killEventLoop();
+                return;
+            }
             Thread thread = arguments[0].equals("thread")
                     ? TaskGuard.createThread("essential", () -> {
                         throw new IllegalStateException("a planted failure");
@@ -30,6 +41,30 @@ class TaskGuardTest {
                     }));
             thread.start();
             thread.join();
+        }
+
+        /** An event loop survives the failure of a task or a handler, but not an error in its own polling. */
+        private static void killEventLoop() throws Exception {
+            Epoll.ensureAvailability();
+            FileDescriptor pipeInput = FileDescriptor.pipe()[1];
+            EpollIoHandle handle = new EpollIoHandle() {
+                @Override
+                public FileDescriptor fd() {
+                    return pipeInput;
+                }
+
+                @Override
+                public void handle(IoRegistration registration, IoEvent event) {
+                    throw new LinkageError("a planted failure");
+                }
+
+                @Override
+                public void close() {}
+            };
+            IoEventLoop eventLoop =
+                    (IoEventLoop) new Transport("essential", 1, Transport.Interceptor.NONE).getNextEventLoop();
+            eventLoop.register(handle).get().submit(EpollIoOps.EPOLLOUT);
+            Thread.sleep(60_000);
         }
     }
 
@@ -54,7 +89,7 @@ class TaskGuardTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"thread", "task"})
+    @ValueSource(strings = {"thread", "task", "event loop"})
     void fatalFailureIsLoggedAndEndsTheDaemon(String kind) throws Exception {
         String java = Path.of(System.getProperty("java.home"), "bin", "java").toString();
         Process daemon = new ProcessBuilder(
