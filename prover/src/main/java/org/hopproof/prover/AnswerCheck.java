@@ -4,6 +4,7 @@ import java.util.Set;
 import java.util.function.Supplier;
 import org.hopproof.log.client.LogMirror;
 import org.hopproof.log.client.LogView;
+import org.hopproof.log.directory.Directory;
 import org.hopproof.net.Clock;
 import org.hopproof.net.Fingerprint;
 import org.hopproof.prover.ProverStatus.State;
@@ -11,7 +12,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Decides for each request whether this host may answer for a network: the mirror binds the host to it, and the prover
- * has the logged secrets and root, and has asked the other hosts what it missed while it was away. What a {@link Prover} publishes is not enough, because the committer's thread
+ * has the logged secrets and root, and has asked the other hosts what it missed while it was away. Routes also need the
+ * customers, and so a host that is or has just been in sync. What a {@link Prover} publishes is not enough, because the committer's thread
  * publishes it, and that thread may be late or blocked on the disk. Thread-safe; never blocks.
  */
 public final class AnswerCheck {
@@ -23,6 +25,12 @@ public final class AnswerCheck {
             0,
             "this host has not applied the log for " + LogView.USABLE_MILLIS / 1000
                     + " s; check its log output and the disk of the data directory, or use another host");
+
+    /** How long routers still use a host that has left the in-sync set, so that a short partition stops no host. */
+    private static final long SERVING_GRACE_MILLIS = 15_000;
+
+    /** How long that host still decides routes: until its routers have failed over, and before a change is 30 s old. */
+    private static final long DECIDING_GRACE_MILLIS = 20_000;
 
     private final LogMirror mirror;
     private final Fingerprint host;
@@ -47,6 +55,14 @@ public final class AnswerCheck {
 
     /** Like {@link Prover#getStatus}, with what the mirror shows and the committer has not applied. */
     public ProverStatus getStatus(Prover prover) {
+        ProverStatus status = getCommitmentStatus(prover);
+        return status.state() == State.READY && isOutOfSync(prover, SERVING_GRACE_MILLIS)
+                ? InSyncStatus.OUT_OF_SYNC
+                : status;
+    }
+
+    /** Like {@link #getStatus}, whatever changes of customers the host may lack. */
+    ProverStatus getCommitmentStatus(Prover prover) {
         ProverStatus status = prover.getStatus();
         if (!CURRENT_STATES.contains(status.state())) {
             return status;
@@ -66,7 +82,23 @@ public final class AnswerCheck {
 
     /** Like {@link Prover#findCommitted}, but null if the host may not answer. */
     public @Nullable CommittedPolicy findCommitted(Prover prover, int epoch) {
-        return findDenial(prover) == null ? prover.findCommitted(epoch) : null;
+        return findDenial(prover) == null && !isOutOfSync(prover, DECIDING_GRACE_MILLIS)
+                ? prover.findCommitted(epoch)
+                : null;
+    }
+
+    /** Returns whether the host may lack a change of customers that was acknowledged {@code graceMillis} ago. */
+    private boolean isOutOfSync(Prover prover, long graceMillis) {
+        // Read first, so that the mirror's view is not the older one.
+        LogView applied = appliedView.get();
+        Directory directory = mirror.getView().directory();
+        InSyncStatus status = prover.getInSyncStatus();
+        LoggedNetwork logged =
+                directory.sharesNetworks(applied.directory()) ? null : LoggedNetwork.find(directory, prover.getAsn());
+        if (logged == null ? status.isInSync() : logged.isInSync(prover.getNetwork(), host)) {
+            return false;
+        }
+        return status.lastView() == null || status.lastView().getAgeMillis(clock) >= graceMillis;
     }
 
     /**

@@ -64,10 +64,7 @@ final class CommitmentSearch {
         return partner.fetchCopy(prover.getAsn())
                 .thenCompose(copy -> logged.findCurrentRow(copy) == null
                         ? CompletableFuture.completedFuture(Result.LOST)
-                        // A merge needs a directory that is as new as the copy.
-                        : prover.syncLog()
-                                .thenCompose(view -> round.mergeCopies()
-                                        .apply(partner.getHost().fingerprint(), List.of(copy)))
+                        : prover.mergeFetchedCopy(partner.getHost().fingerprint(), copy, round)
                                 .handle((merged, failure) -> failure == null ? Result.LOST : Result.WAITING))
                 .exceptionally(failure -> Result.UNREACHABLE);
     }

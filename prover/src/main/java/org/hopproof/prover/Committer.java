@@ -18,6 +18,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import org.hopproof.log.client.LogMirror;
 import org.hopproof.log.client.LogView;
+import org.hopproof.log.client.RemoteLogClient;
 import org.hopproof.log.directory.Command;
 import org.hopproof.log.directory.Directory;
 import org.hopproof.log.directory.NetworkKeys;
@@ -26,6 +27,7 @@ import org.hopproof.net.Clock;
 import org.hopproof.net.Fingerprint;
 import org.hopproof.prover.NetworkState.Change;
 import org.hopproof.prover.NetworkState.Step;
+import org.hopproof.prover.replication.FormerHosts;
 import org.hopproof.prover.replication.Replicator;
 import org.hopproof.prover.store.NodeStore;
 import org.hopproof.prover.store.SecretsRequest;
@@ -46,6 +48,10 @@ final class Committer {
     /** Limit on the trees that one round builds, so that a first start publishes its progress. */
     private static final int MAX_BATCH_SIZE = 2048;
 
+    /** Limit on the networks in one append, which keeps the commands of each in one of the client's requests. */
+    private static final int MAX_FENCE_RAISE_COUNT =
+            RemoteLogClient.MAX_BATCH_COUNT / InSyncTracker.EXCLUSION_INCREMENT;
+
     /** How often the timers of all networks are checked while the directory does not change. */
     private static final long SCAN_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(5);
 
@@ -63,6 +69,7 @@ final class Committer {
     private final Clock clock;
     private final Runnable wakeUp;
     private final Replicator.Local local;
+    private final FormerHosts formerHosts;
     private volatile @Nullable BundlePublisher publisher;
     private boolean hasPublisher;
     private LogView roundView;
@@ -79,16 +86,18 @@ final class Committer {
             Fingerprint host,
             Clock clock,
             Runnable wakeUp,
-            Replicator.Local local)
+            Replicator.Local local,
+            FormerHosts formerHosts)
             throws IOException {
         this.wakeUp = wakeUp;
         this.local = local;
+        this.formerHosts = formerHosts;
         this.store = store;
         this.mirror = mirror;
         this.host = host;
         this.clock = clock;
         historyReader = new HistoryReader(mirror.getClient(), networks.keySet());
-        provers.forEach(prover -> networks.put(prover.getAsn(), new NetworkState(prover, historyReader)));
+        provers.forEach(prover -> networks.put(prover.getAsn(), new NetworkState(prover, historyReader, formerHosts)));
         Map<Integer, List<SecretsRequest.Queued>> requests = loadRequestsByAsn();
         networks.forEach(
                 (asn, network) -> network.getStoreRequests().setInitialQueue(requests.getOrDefault(asn, List.of())));
@@ -112,6 +121,11 @@ final class Committer {
         NetworkState network = networks.get(request.asn());
         network.getRequests().add(request, clock.getMonotonicNanos());
         active.add(network);
+    }
+
+    /** Makes the next round reconcile every network. */
+    void activateAll() {
+        active.addAll(networks.values());
     }
 
     void failRequests(String cause) {
@@ -166,7 +180,8 @@ final class Committer {
         for (StoredNetwork copy : copies) {
             NetworkState network = networks.get(copy.asn());
             if (network != null) {
-                StoredNetwork local = network.getProver().getNetwork();
+                StoredNetwork local =
+                        changed.getOrDefault(network, network.getProver().getNetwork());
                 StoredNetwork merged = network.mergeCopy(local, copy, sender, round);
                 if (!merged.equals(local)) {
                     changed.put(network, merged);
@@ -221,6 +236,7 @@ final class Committer {
         } finally {
             // A full disk must not hold back roots that are already saved.
             appendCommands(commands);
+            raiseFences(tasks, round);
         }
         return !tasks.isEmpty() || historyReader.hasResponse();
     }
@@ -244,15 +260,7 @@ final class Committer {
         }
         roundView = view;
         return new Round(
-                newest,
-                keyDirectory,
-                host,
-                view.syncSendMonotonicNanos(),
-                nowNanos,
-                clock.getWallMillis(),
-                publisher,
-                wakeUp,
-                local::mergeCopies);
+                view, keyDirectory, host, nowNanos, clock.getWallMillis(), publisher, wakeUp, local::mergeCopies);
     }
 
     private void loadStoreRequests() throws IOException {
@@ -353,6 +361,9 @@ final class Committer {
             store.setMoveRequested(
                     moved.stream().map(network -> network.getProver().getAsn()).toList(), false);
             moved.forEach(NetworkState::finishMove);
+            if (store.loadMoveRequests().isEmpty()) {
+                formerHosts.deleteKey();
+            }
             LOGGER.info("{} networks moved to this host", moved.size());
         }
     }
@@ -361,6 +372,20 @@ final class Committer {
         return tasks.parallelStream()
                 .flatMap(task -> task.network().createCommands(task.step(), round).stream())
                 .toList();
+    }
+
+    private void raiseFences(List<Task> tasks, Round round) throws IOException, InterruptedException {
+        List<NetworkState> owners = tasks.stream()
+                .filter(task -> task.step() == Step.RAISE_FENCE)
+                .map(Task::network)
+                .toList();
+        for (int start = 0; start < owners.size(); start += MAX_FENCE_RAISE_COUNT) {
+            List<NetworkState> batch = owners.subList(start, Math.min(owners.size(), start + MAX_FENCE_RAISE_COUNT));
+            appendCommands(batch.parallelStream()
+                    .flatMap(network -> network.signFenceRaise(round).stream())
+                    .toList());
+            batch.forEach(NetworkState::confirmFenceRaise);
+        }
     }
 
     private void appendCommands(List<Command> commands) throws IOException, InterruptedException {

@@ -1,73 +1,36 @@
 package org.hopproof.prover;
 
 import java.util.concurrent.CompletableFuture;
-import org.hopproof.log.client.LogView;
 import org.hopproof.prover.replication.CustomerChange;
 import org.hopproof.prover.replication.Partner;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The progress of one request that leaves the providers and peers unchanged. The log neither orders nor voids a change
- * that keeps the epoch, and a host that misses one would go on deciding routes from the old list. So every host is
- * probed before the write, and if one does not confirm, the change gets an epoch, which shows that host that it is
- * behind. The committer is sent the change at most once unless it reports a conflict.
+ * The progress of one request at a standby that leaves the providers and peers unchanged. A takeover would show it in the
+ * log, so the standby forwards it to the committer: at most once, unless that reports a conflict. A probe comes first,
+ * so that the request is refused, and not left indeterminate, if the committer is unreachable.
  */
 final class CustomerChangeAttempt {
-    enum Decision {
-        WAIT,
-        SAVE,
-        TAKE_OVER
-    }
-
-    enum FenceCheck {
-        PENDING,
-        UNCHANGED,
-        CHANGED
-    }
-
     private record Forwarding(CustomerChange change, boolean isRepeat, CompletableFuture<Boolean> isSaved) {}
 
     private final Prover prover;
     private @Nullable Long probeNanos;
     private @Nullable Forwarding forwarding;
     private boolean hasForwardingFailed;
-    private boolean needsAllHosts;
-    private boolean needsEpoch;
-    private int fence;
-    private @Nullable CompletableFuture<LogView> fenceSync;
 
     CustomerChangeAttempt(Prover prover) {
         this.prover = prover;
-    }
-
-    /** Returns when the wait for the other hosts began, or {@code nowNanos} if it has not. */
-    long getStartNanos(long nowNanos) {
-        return probeNanos == null ? nowNanos : probeNanos;
     }
 
     boolean isWaiting(Round round) {
         if (forwarding != null) {
             return !forwarding.isSaved().isDone();
         }
-        if (probeNanos == null || needsEpoch) {
-            return false;
-        }
-        long elapsedNanos = round.nowNanos() - probeNanos;
-        // After a start, a reachable host's copy may hold a later change than this disk.
-        boolean isAwaitingMerge = needsAllHosts
-                && !prover.hasMergedAllPartners()
-                && prover.getPartners().stream().allMatch(partner -> partner.isAwaited(elapsedNanos));
-        return isAwaitingMerge || prover.isWaitingForCopies(elapsedNanos);
-    }
-
-    /** Returns whether the change may be acknowledged only once every host has it. */
-    boolean needsAllHosts() {
-        return needsAllHosts && prover.hasPartners();
-    }
-
-    /** Returns whether a host has failed the probe, so that the change must be committed in a new epoch. */
-    boolean needsEpoch() {
-        return needsEpoch;
+        Partner committer = prover.findCommitterPartner();
+        return probeNanos != null
+                && committer != null
+                && !committer.hasCopy(prover.getAsn())
+                && committer.isAwaited(round.nowNanos() - probeNanos);
     }
 
     /**
@@ -92,59 +55,29 @@ final class CustomerChangeAttempt {
     }
 
     /**
-     * Takes the next step for {@code change}. Raises {@link ProverUnavailableException} if it concerns customers
-     * and the committer is unreachable.
+     * Probes the committer, or forwards {@code change} to it. If it is unreachable, returns false for a repetition, which
+     * may take over, and otherwise raises {@link ProverUnavailableException}.
      *
      * @param isRepeat whether the request neither changes nor names a customer
      */
-    Decision advance(CustomerChange change, boolean isRepeat, boolean isCommitter, Round round) {
-        needsAllHosts = !isRepeat;
-        fence = change.fence();
-        Partner committer = isCommitter ? null : prover.findCommitterPartner();
-        if (!isCommitter
-                && (committer == null || hasForwardingFailed || committer.isDown() || !committer.isUpgraded(true))) {
+    boolean forwardChange(CustomerChange change, boolean isRepeat, Round round) {
+        Partner committer = prover.findCommitterPartner();
+        if (committer == null || hasForwardingFailed || committer.isDown() || !committer.isUpgraded(true)) {
             if (isRepeat) {
-                return Decision.TAKE_OVER;
+                return false;
             }
             throw createRefusal(committer);
         }
-        if (probeNanos == null && prover.hasPartners()) {
+        if (probeNanos == null) {
             probeNanos = round.nowNanos();
-            prover.copyToPartners();
-            return Decision.WAIT;
+            committer.markChanged(prover.getAsn());
+        } else {
+            forwarding = new Forwarding(change, isRepeat, committer.forwardChange(change));
+            forwarding
+                    .isSaved()
+                    .whenComplete((isSaved, failure) -> round.wakeUp().run());
         }
-        if (needsAllHosts && !(prover.hasAllCopies() && prover.hasMergedAllPartners())) {
-            // After a conflict, the merge of the other change is still being copied to hosts that are up.
-            needsEpoch = !isWaiting(round);
-            return Decision.WAIT;
-        }
-        if (committer == null) {
-            return Decision.SAVE;
-        }
-        forwarding = new Forwarding(change, isRepeat, committer.forwardChange(change));
-        forwarding.isSaved().whenComplete((isSaved, failure) -> round.wakeUp().run());
-        return Decision.WAIT;
-    }
-
-    /** Returns whether {@link #pollFence} has been called. */
-    boolean isCheckingFence() {
-        return fenceSync != null;
-    }
-
-    /**
-     * Compares the fence of the saved change with that of a sync that is sent after the first call. Call it once every
-     * host has the change: a later takeover then includes it, but an earlier one may have planned a list without it.
-     */
-    FenceCheck pollFence(Round round) {
-        if (fenceSync == null || fenceSync.isCompletedExceptionally()) {
-            fenceSync = prover.syncLog();
-            fenceSync.thenRun(round.wakeUp());
-        }
-        if (!fenceSync.isDone() || fenceSync.isCompletedExceptionally()) {
-            return FenceCheck.PENDING;
-        }
-        LoggedNetwork logged = LoggedNetwork.find(fenceSync.join().directory(), prover.getAsn());
-        return logged != null && logged.getFence() == fence ? FenceCheck.UNCHANGED : FenceCheck.CHANGED;
+        return true;
     }
 
     private ProverUnavailableException createRefusal(@Nullable Partner committer) {

@@ -8,6 +8,7 @@ import java.util.stream.Stream;
 import org.hopproof.log.directory.Directory;
 import org.hopproof.log.directory.NetworkKeys;
 import org.hopproof.net.Fingerprint;
+import org.hopproof.prover.store.InSyncSet;
 import org.hopproof.prover.store.NetworkSecrets;
 import org.hopproof.prover.store.StoredCommitment;
 import org.hopproof.prover.store.StoredNetwork;
@@ -66,18 +67,41 @@ record LoggedNetwork(Directory directory, int index) {
         return hostIndex < 0 ? null : directory.getHostFingerprint(hostIndex);
     }
 
-    /** Returns the standbys in the directory that {@code secrets} do not list. */
-    List<Fingerprint> listRemovedStandbys(NetworkSecrets secrets) {
-        List<Fingerprint> removed = new ArrayList<>(0);
+    List<Fingerprint> listStandbys() {
+        List<Fingerprint> standbys = new ArrayList<>(0);
         for (int slot = 0; slot < Directory.SLOT_COUNT; slot++) {
             int hostIndex = directory.getHostIndex(index, slot);
-            if (hostIndex >= 0
-                    && slot != directory.getCommitterSlot(index)
-                    && secrets.findHostPosition(directory.getHostFingerprint(hostIndex)) < 0) {
-                removed.add(directory.getHostFingerprint(hostIndex));
+            if (hostIndex >= 0 && slot != directory.getCommitterSlot(index)) {
+                standbys.add(directory.getHostFingerprint(hostIndex));
             }
         }
+        return standbys;
+    }
+
+    /** Returns the standbys in the directory that {@code secrets} do not list. */
+    List<Fingerprint> listRemovedStandbys(NetworkSecrets secrets) {
+        List<Fingerprint> removed = listStandbys();
+        removed.removeIf(standby -> secrets.findHostPosition(standby) >= 0);
         return removed;
+    }
+
+    /** Returns whether {@code host}, which stores {@code network}, has every acknowledged change of customers. */
+    boolean isInSync(StoredNetwork network, Fingerprint host) {
+        InSyncSet set = network.inSyncSet();
+        return set.hosts().isEmpty() || set.includesHost(host, getFence(), host.equals(findCommitter()));
+    }
+
+    /** Returns {@code merged} with the in-sync set of {@code remote}, which {@code sender} stores, if that is newer. */
+    StoredNetwork mergeInSyncSet(StoredNetwork merged, StoredNetwork remote, Fingerprint sender) {
+        InSyncSet remoteSet = remote.inSyncSet();
+        if (remoteSet.hosts().isEmpty() && sender.equals(findCommitter()) && !isOutdated(remote)) {
+            // A committer of version 0.3.0 or earlier issues no set.
+            return merged.withInSyncSet(InSyncSet.NONE);
+        }
+        return merged.withInSyncSet(merged.inSyncSet()
+                .limitFence(getFence())
+                .merge(remoteSet.fence() <= getFence() ? remoteSet : InSyncSet.NONE)
+                .dropConfirmed(merged.customerEdits()));
     }
 
     /** Returns whether the unbound {@code host} may join {@code committer}, and so was neither removed nor replaced. */

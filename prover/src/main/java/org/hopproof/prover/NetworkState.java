@@ -3,7 +3,6 @@ package org.hopproof.prover;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
-import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.hopproof.core.BadInputException;
 import org.hopproof.core.path.Asn;
@@ -12,11 +11,11 @@ import org.hopproof.log.directory.Command;
 import org.hopproof.log.directory.NetworkKeys;
 import org.hopproof.net.Fingerprint;
 import org.hopproof.prover.CommitmentPlanner.Plan;
-import org.hopproof.prover.CustomerChangeAttempt.Decision;
 import org.hopproof.prover.ProverStatus.State;
 import org.hopproof.prover.budget.BudgetSettings;
 import org.hopproof.prover.budget.BudgetState;
 import org.hopproof.prover.replication.CustomerChange;
+import org.hopproof.prover.replication.FormerHosts;
 import org.hopproof.prover.replication.Partner;
 import org.hopproof.prover.store.CommitmentMetadata;
 import org.hopproof.prover.store.CustomerEdits;
@@ -33,15 +32,10 @@ import org.jspecify.annotations.Nullable;
  * <p>A change of the tree or of the secrets is saved as pending, copied to the other hosts, and then appended. It
  * becomes current only when the directory shows it, whatever an append returned. The committer appends it again until
  * the directory shows it or a takeover, and starts no other change before that. So a timeout, a lost reply, a restart
- * and a takeover are all resolved by the same code.
+ * and a takeover are all resolved by the same code. A change of customers alone takes the same steps, with the
+ * {@link InSyncTracker} in place of the log.
  */
 final class NetworkState {
-    /**
-     * The time between a key rotation and the commit that follows it: two of the longest mirror intervals. Peer claims
-     * that were fetched while the two ends knew different keys do not open, and the new epoch replaces them.
-     */
-    static final long KEY_PROPAGATION_NANOS = TimeUnit.SECONDS.toNanos(10);
-
     enum Step {
         NONE,
         /** Nothing to do until a timer expires or another host replies. */
@@ -51,6 +45,7 @@ final class NetworkState {
         ADD_HOST,
         REMOVE_STANDBY,
         TAKE_OVER,
+        RAISE_FENCE,
         ROTATE_KEYS,
         /** Repeats a finished key rotation that the log has lost. */
         RESTORE_KEYS,
@@ -62,6 +57,8 @@ final class NetworkState {
         SERVE_REQUEST,
         /** Commits the initial policy, or the current one again. */
         COMMIT_POLICY,
+        /** Puts the pending change of customers into effect. */
+        CONFIRM_CUSTOMERS,
         APPLY_QUEUED_REQUEST,
         DROP_HOSTS,
         FINISH_ROTATION
@@ -87,8 +84,10 @@ final class NetworkState {
     private final NetworkTrees trees;
     private final RequestQueue requests;
     private final RecommitTimer recommitTimer = new RecommitTimer();
+    private final RotationTimer rotationTimer = new RotationTimer();
     private final StoreRequests storeRequests;
     private final CommitmentSearch search;
+    private final InSyncTracker inSyncTracker;
     private final HistoryReader historyReader;
     private boolean isMoveRequested;
     private boolean isUnsaved;
@@ -97,23 +96,19 @@ final class NetworkState {
     private boolean areTreesMissing;
 
     private @Nullable Long pendingSinceNanos;
-    private @Nullable Long rotationSeenNanos;
-    private int epochAtRotation;
     private @Nullable Long repairSinceNanos;
     private boolean isPendingUnknownToCommitter;
-
-    /** Whether this host has saved a change of customers that another has not confirmed. */
-    private boolean hasUnconfirmedCustomers;
 
     /** The first state of the log that this process saw, which an append of an earlier process may cite. */
     private @Nullable LogPosition startPosition;
 
-    NetworkState(Prover prover, HistoryReader historyReader) {
+    NetworkState(Prover prover, HistoryReader historyReader, FormerHosts formerHosts) {
         this.prover = prover;
         this.historyReader = historyReader;
         planner = new CommitmentPlanner(prover);
         trees = new NetworkTrees(prover);
-        requests = new RequestQueue(prover);
+        inSyncTracker = new InSyncTracker(prover, formerHosts);
+        requests = new RequestQueue(prover, inSyncTracker);
         storeRequests = new StoreRequests(prover);
         search = new CommitmentSearch(prover);
     }
@@ -192,7 +187,10 @@ final class NetworkState {
         isPendingUnknownToCommitter |= sender.equals(logged.findCommitter())
                 && logged.hasPendingChange(local)
                 && !logged.hasPendingChange(copy);
-        return logged.mergeCopy(local, copy, isCommitter(logged, round), trees.hasRoot(logged.getRoot()));
+        return logged.mergeInSyncSet(
+                logged.mergeCopy(local, copy, isCommitter(logged, round), trees.hasRoot(logged.getRoot())),
+                copy,
+                sender);
     }
 
     private void promoteChanges(LoggedNetwork logged) {
@@ -234,7 +232,7 @@ final class NetworkState {
         promoteChanges(logged);
         storeRequests.pollHistory(historyReader, logged, round);
         startPosition = startPosition == null ? new LogPosition(logged) : startPosition;
-        hasUnconfirmedCustomers = hasUnconfirmedCustomers && !prover.hasAllCopies();
+        isUnsaved |= inSyncTracker.updateSet(logged, round, isMoveRequested);
         StoredNetwork network = prover.getNetwork();
         NetworkKeys keys = logged.findKeys(network);
         boolean isOutdated = logged.isOutdated(network);
@@ -271,7 +269,10 @@ final class NetworkState {
             trees.publish(logged, round, keys);
             bundles.updateOffers(trees.getCurrent(), trees.getPending(), keys, round);
         }
-        return selectStep(logged, round, keys);
+        Step step = selectStep(logged, round, keys);
+        // The store must record that this host is out of sync before the log makes it the committer.
+        boolean isPremature = step == Step.TAKE_OVER && isUnsaved && !inSyncTracker.isInSync();
+        return isPremature || (step == Step.NONE && inSyncTracker.needsPolling()) ? Step.WAIT : step;
     }
 
     private State describeOutdated(boolean hasKeys, boolean isHosted) {
@@ -294,15 +295,25 @@ final class NetworkState {
         if (isExcluded && !isMoveRequested) {
             return stopAnswering(State.MOVED);
         }
-        if (isMoveRequested && lacksCommitment(logged) && !hasReplacementRequest(logged)) {
-            // The hosts that the move would stop may have the only copies of the commitment.
-            return stopAnswering(State.COMMITMENT_LOST);
+        if (isMoveRequested) {
+            return selectMove(logged, round);
         }
         prover.publish(ProverStatus.of(State.STARTING, 0), null, List.of());
-        if (isMoveRequested) {
-            return Step.MOVE_NETWORK;
-        }
         return logged.hasEmptySlot() ? Step.ADD_HOST : Step.NONE;
+    }
+
+    /** The hosts that a move would stop may have the only copies of the commitment, or of a change of customers. */
+    private Step selectMove(LoggedNetwork logged, Round round) {
+        CustomerSearch.Result result = inSyncTracker.pollMoveSearch(logged, round);
+        boolean isSearching = result == CustomerSearch.Result.WAITING;
+        boolean isComplete = result == CustomerSearch.Result.FOUND && !lacksCommitment(logged);
+        if (!isSearching && !isComplete && !hasReplacementRequest(logged)) {
+            stopAnswering(
+                    lacksCommitment(logged) ? ProverStatus.of(State.COMMITMENT_LOST, 0) : InSyncStatus.OUT_OF_SYNC);
+            return Step.WAIT;
+        }
+        prover.publish(ProverStatus.of(State.STARTING, 0), null, List.of());
+        return isSearching ? Step.WAIT : Step.MOVE_NETWORK;
     }
 
     /** Returns whether the operator has asked to replace a lost commitment: with a whole policy, or by revoking all. */
@@ -326,6 +337,7 @@ final class NetworkState {
     private Step selectStep(LoggedNetwork logged, Round round, NetworkKeys keys) {
         StoredNetwork network = prover.getNetwork();
         boolean isCommitter = isCommitter(logged, round);
+        rotationTimer.observeKeys(network.secrets().nextKeys() == keys ? keys : null, logged.getLastEpoch(), round);
         boolean isPending = logged.hasPendingChange(network);
         pendingSinceNanos = isPending ? Objects.requireNonNullElse(pendingSinceNanos, round.nowNanos()) : null;
         if (isPendingUnknownToCommitter && !isPending) {
@@ -343,8 +355,18 @@ final class NetworkState {
         }
         boolean needsNewEpoch =
                 isRevoked || (isCommitter && current != null && planner.needsNewEpoch(current.getMetadata(), round));
-        if (requests.resolveActive(logged, round, needsNewEpoch)) {
+        boolean isAcknowledging = requests.resolveActive(logged, round, needsNewEpoch);
+        boolean ordersCustomers = isCommitter && current != null && !isPending && inSyncTracker.isInSync();
+        boolean hasPendingEdits = ordersCustomers && network.inSyncSet().hasPendingEdits();
+        if (inSyncTracker.planFenceRaise(
+                logged, round, ordersCustomers, hasPendingEdits || requests.hasActiveEdits())) {
+            return Step.RAISE_FENCE;
+        }
+        if (isAcknowledging) {
             return Step.WAIT;
+        }
+        if (hasPendingEdits) {
+            return inSyncTracker.pollCopies(logged, round) ? Step.CONFIRM_CUSTOMERS : Step.WAIT;
         }
         if (pendingSinceNanos != null) {
             long elapsedNanos = round.nowNanos() - pendingSinceNanos;
@@ -368,13 +390,14 @@ final class NetworkState {
         if (queued != null) {
             return selectQueuedStep(queued.request().kind(), logged, round, keys);
         }
-        Step step = isCommitter ? selectMaintenance(logged, round, keys) : selectStandbyStep(round);
+        Step step = isCommitter ? selectMaintenance(round, keys) : selectStandbyStep(round);
         if (step != Step.NONE && step != Step.WAIT) {
             return step;
         }
         RequestQueue.Waiting next = requests.peek();
         if (next != null) {
             if (requests.needsNewerSync(round)
+                    || (prover.getInSyncStatus().isAwaited() && !(next.request instanceof ChangeRequest.OfSecrets))
                     || next.attempt.isWaiting(round)
                     || (next.needsSearch && isAwaitingCommitment(logged, round))) {
                 return Step.WAIT;
@@ -385,7 +408,7 @@ final class NetworkState {
         if (recommitTimer.isDue(trees.getCurrent(), round, isCommitter)) {
             return isCommitter ? Step.COMMIT_POLICY : Step.TAKE_OVER;
         }
-        if (isMoveRequested) {
+        if (isMoveRequested && inSyncTracker.isInSync()) {
             return Step.FINISH_MOVE;
         }
         return storeRequests.isEmpty() ? step : Step.WAIT;
@@ -429,42 +452,39 @@ final class NetworkState {
     /** Takes over a key rotation that an unreachable committer has left unfinished. */
     private Step selectStandbyStep(Round round) {
         Partner committer = prover.findCommitterPartner();
-        if (prover.getNetwork().secrets().nextKeys() == null || committer == null || !committer.isDown()) {
-            rotationSeenNanos = null;
-            return Step.NONE;
+        boolean isStalled = prover.getNetwork().secrets().nextKeys() != null && committer != null && committer.isDown();
+        if (rotationTimer.isTakeoverDue(isStalled, round)) {
+            return Step.TAKE_OVER;
         }
-        rotationSeenNanos = Objects.requireNonNullElse(rotationSeenNanos, round.nowNanos());
-        if (round.nowNanos() - rotationSeenNanos < 2 * KEY_PROPAGATION_NANOS) {
-            return Step.WAIT;
-        }
-        rotationSeenNanos = null;
-        return Step.TAKE_OVER;
+        return isStalled ? Step.WAIT : Step.NONE;
     }
 
     /** Returns the committer's next step that no operator waits for. */
-    private Step selectMaintenance(LoggedNetwork logged, Round round, NetworkKeys keys) {
+    private Step selectMaintenance(Round round, NetworkKeys keys) {
         NetworkSecrets secrets = prover.getNetwork().secrets();
-        if (!secrets.hosts().isEmpty() && secrets.findHostPosition(round.host()) < 0) {
+        if (!secrets.hosts().isEmpty() && secrets.findHostPosition(round.host()) < 0 && inSyncTracker.isInSync()) {
             return Step.DROP_HOSTS;
         }
         if (prover.getStatus().state() == State.STARTING && requests.isEmpty()) {
             return Step.COMMIT_POLICY;
         }
         if (secrets.nextKeys() != keys) {
-            rotationSeenNanos = null;
             return secrets.nextKeys() == null ? Step.NONE : Step.ROTATE_KEYS;
         }
-        if (rotationSeenNanos == null || round.nowNanos() - rotationSeenNanos < KEY_PROPAGATION_NANOS) {
-            rotationSeenNanos = Objects.requireNonNullElse(rotationSeenNanos, round.nowNanos());
-            epochAtRotation = logged.getLastEpoch();
+        if (rotationTimer.isPropagating(round)) {
             return Step.WAIT;
         }
         CommittedPolicy current = trees.getCurrent();
-        return current != null && current.getEpoch() <= epochAtRotation ? Step.COMMIT_POLICY : Step.FINISH_ROTATION;
+        return current != null && !rotationTimer.isAfterPropagation(current.getEpoch())
+                ? Step.COMMIT_POLICY
+                : Step.FINISH_ROTATION;
     }
 
     Step stopAnswering(State state) {
-        ProverStatus status = ProverStatus.of(state, 0);
+        return stopAnswering(ProverStatus.of(state, 0));
+    }
+
+    private Step stopAnswering(ProverStatus status) {
         prover.publish(status, null, List.of());
         bundles.withdrawOffers();
         repairSinceNanos = null;
@@ -480,6 +500,8 @@ final class NetworkState {
         return switch (step) {
             case SERVE_REQUEST -> prepareRequest(logged, round);
             case COMMIT_POLICY -> prepareTree(planRecommit(logged, round), round, null);
+            case CONFIRM_CUSTOMERS ->
+                prepareConfirmed(prover.getNetwork().inSyncSet().pendingEdits(), logged.getLastEpoch(), null);
             case APPLY_QUEUED_REQUEST -> prepareSecrets(storeRequests.applyNext(logged), logged, null);
             case DROP_HOSTS -> prepareSecrets(secrets.withHosts(List.of()), logged, null);
             case FINISH_ROTATION ->
@@ -516,6 +538,7 @@ final class NetworkState {
             }
             if (request instanceof ChangeRequest.OfMetadata change) {
                 Policy policy = prover.getPolicy();
+                checkInSync();
                 CommitmentMetadata metadata = change.update().apply(planner.inheritMetadata(logged));
                 next.needsTakeover = !isCommitter(logged, round);
                 return next.needsTakeover
@@ -578,7 +601,7 @@ final class NetworkState {
             ChangeRequest.OfPolicy request, RequestQueue.Waiting next, LoggedNetwork logged, Round round) {
         CustomerChange forwarded = next.attempt.takeForwardedChange();
         if (forwarded != null) {
-            return prepareCustomers(forwarded, request);
+            return prepareConfirmed(forwarded.edits(), forwarded.epoch(), request);
         }
         Policy policy = request.policy().get();
         if (policy.asn() != prover.getAsn()) {
@@ -594,13 +617,16 @@ final class NetworkState {
         Policy before = base.applyTo(current == null ? policy : current.policy());
         int[] namedCustomers = request.namedCustomers();
         boolean keepsLists = current != null && current.policy().hasSameCommittedLists(policy);
-        boolean isRepeat = keepsLists
-                && before.equals(policy)
-                && (namedCustomers == null ? !hasUnconfirmedCustomers : namedCustomers.length == 0);
-        boolean needsEpoch = next.attempt.needsEpoch() || (isRepeat && mayHaveLateAppend(logged, round));
+        boolean isRepeat =
+                keepsLists && before.equals(policy) && (namedCustomers == null || namedCustomers.length == 0);
+        // A host that is out of sync can only replace all lists, which commits an epoch whether or not they differ.
+        if (namedCustomers != null || (keepsLists && !isRepeat && !isCommitter(logged, round))) {
+            checkInSync();
+        }
+        boolean needsEpoch = !inSyncTracker.isInSync() || (isRepeat && mayHaveLateAppend(logged, round));
         int fence = logged.getFence();
         int epoch = logged.getLastEpoch() + (keepsLists && !needsEpoch ? 0 : 1);
-        CustomerEdits edits = namedCustomers == null || hasAllAcknowledgedCustomers()
+        CustomerEdits edits = namedCustomers == null
                 ? base.recordReplacement(before, policy, network.isUpgraded(), fence, epoch)
                 : base.recordChange(before, policy, IntStream.of(namedCustomers), fence, epoch);
         if (!keepsLists || needsEpoch) {
@@ -618,44 +644,40 @@ final class NetworkState {
                             round)
                     : planner.planChange(
                             planner.inheritMetadata(logged).withCustomerEdits(edits), policy, logged, round);
-            return prepareTree(plan, round, request);
+            Change change = prepareTree(plan, round, request);
+            if (!inSyncTracker.isInSync()) {
+                inSyncTracker.setReplacementRoot(
+                        Objects.requireNonNull(change.tree()).toStored().root());
+            }
+            return change;
         }
         CustomerChange change = new CustomerChange(policy.asn(), fence, epoch, base.getLatestTime(), edits);
-        Decision decision = next.attempt.advance(change, isRepeat, isCommitter(logged, round), round);
-        next.needsTakeover = decision == Decision.TAKE_OVER;
-        return decision == Decision.SAVE ? prepareCustomers(change, request) : null;
+        if (isCommitter(logged, round)) {
+            return prepareCustomers(change, request);
+        }
+        next.needsTakeover = !next.attempt.forwardChange(change, isRepeat, round);
+        return null;
+    }
+
+    private void checkInSync() {
+        if (!inSyncTracker.isInSync()) {
+            throw prover.createFailure("this host may lack a change of customers, and a host that would have it is"
+                    + " unreachable. Nothing has changed; try again, or send the change to that host. If it is lost, remove"
+                    + " it with 'hopproof standby remove', and run 'hopproof policy set' with all three lists");
+        }
     }
 
     /**
      * Returns whether the log may still accept an epoch that this committer sent before it restarted on an older disk.
-     * Only another epoch or a takeover voids that append.
+     * Another epoch or another fence voids that append, and a network's only host cannot raise the fence.
      */
     private boolean mayHaveLateAppend(LoggedNetwork logged, Round round) {
         return isCommitter(logged, round) && new LogPosition(logged).equals(startPosition);
     }
 
-    /**
-     * Returns whether no other host holds an acknowledged change of customers that this one lacks. A change then records
-     * the whole list, which voids the failed ones.
-     */
-    private boolean hasAllAcknowledgedCustomers() {
-        return prover.hasPartners()
-                && prover.hasMergedAllPartners()
-                && prover.getPartners().stream().allMatch(Partner::hasCurrentFormat);
-    }
-
-    private boolean changesCustomers(CustomerEdits edits) {
-        CommittedPolicy current = trees.getCurrent();
-        return current != null && !edits.applyTo(current.policy()).equals(current.policy());
-    }
-
     private @Nullable Change prepareForwarded(ChangeRequest.Forwarded request, LoggedNetwork logged, Round round) {
+        checkInSync();
         CustomerChange change = request.change();
-        if (mayHaveLateAppend(logged, round) && trees.getCurrent() != null && !changesCustomers(change.edits())) {
-            // The standby repeats its request in the new epoch.
-            request.result().complete(0);
-            return prepareTree(planRecommit(logged, round), round, null);
-        }
         if (isCommitter(logged, round)
                 && change.fence() == logged.getFence()
                 && change.epoch() == prover.getCurrent().getEpoch()
@@ -668,11 +690,26 @@ final class NetworkState {
     }
 
     private Change prepareCustomers(CustomerChange change, ChangeRequest request) {
+        if (!prover.hasPartners()) {
+            return prepareConfirmed(change.edits(), change.epoch(), request);
+        }
         StoredNetwork network = prover.getNetwork();
         return new Change(
                 this,
-                network.withCustomerEdits(network.customerEdits().merge(change.edits())),
+                network.withInSyncSet(network.inSyncSet().withPendingEdits(change.edits())),
                 change.epoch(),
+                null,
+                request);
+    }
+
+    private Change prepareConfirmed(CustomerEdits edits, int epoch, @Nullable ChangeRequest request) {
+        StoredNetwork network = prover.getNetwork();
+        CustomerEdits merged = network.customerEdits().merge(edits);
+        return new Change(
+                this,
+                network.withCustomerEdits(merged)
+                        .withInSyncSet(network.inSyncSet().dropConfirmed(merged)),
+                epoch,
                 null,
                 request);
     }
@@ -696,9 +733,11 @@ final class NetworkState {
 
     /** Applies a change that is now on disk. A new tree is answerable before its root is appended. */
     void applyChange(Change change, Round round) {
-        NetworkSecrets pending = change.network().pendingSecrets();
-        boolean hasNewPending = !Objects.equals(pending, prover.getNetwork().pendingSecrets());
-        hasUnconfirmedCustomers |= changesCustomers(change.network().customerEdits());
+        StoredNetwork previous = prover.getNetwork();
+        NetworkSecrets secrets = change.network().pendingSecrets();
+        NetworkSecrets newSecrets = Objects.equals(secrets, previous.pendingSecrets()) ? null : secrets;
+        CustomerEdits edits = change.network().inSyncSet().pendingEdits();
+        CustomerEdits newEdits = previous.inSyncSet().pendingEdits().includes(edits) ? null : edits;
         setSaved(change.network());
         prover.copyToPartners();
         pendingSinceNanos = null;
@@ -707,9 +746,7 @@ final class NetworkState {
             recommitTimer.reset();
         }
         if (change.request() != null) {
-            // The wait for the copies includes the time of a probe.
-            pendingSinceNanos = requests.activate(
-                    change.request(), change.epoch(), change.tree(), hasNewPending ? pending : null, round);
+            requests.activate(change.request(), change.epoch(), change.tree(), newSecrets, newEdits, round);
         }
     }
 
@@ -722,6 +759,14 @@ final class NetworkState {
         return new NetworkCommands(
                         logged, network, Objects.requireNonNull(keys != null ? keys : logged.findRetiredKeys(network)))
                 .signStep(step, round.host(), pending != null && revokesBundle(pending) && lacksCommitment(logged));
+    }
+
+    List<Command> signFenceRaise(Round round) {
+        return inSyncTracker.signFenceRaise(getLogged(round));
+    }
+
+    void confirmFenceRaise() {
+        inSyncTracker.confirmFenceRaise();
     }
 
     private LoggedNetwork getLogged(Round round) {

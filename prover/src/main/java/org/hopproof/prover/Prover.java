@@ -56,6 +56,7 @@ public final class Prover {
     private volatile List<Partner> partners;
     private volatile List<Fingerprint> mergedHosts = List.of();
     private volatile boolean isLastChangeReplicated;
+    private volatile InSyncStatus inSyncStatus = InSyncStatus.INITIAL;
 
     /** The secrets that the budget follows. Written under this object's lock. */
     private volatile @Nullable NetworkSecrets appliedSecrets;
@@ -225,7 +226,7 @@ public final class Prover {
 
     /**
      * Commits {@code policy} and returns its epoch once a majority of the log's replicas have it. If only customers
-     * differ and every host confirms, the epoch stays. A standby takes over for any other change. If it cannot ask the committer, it refuses a
+     * differ, the epoch stays. A standby takes over for any other change. If it cannot ask the committer, it refuses a
      * change of customers alone, and takes over to repeat the policy.
      * The future fails with a {@link BadInputException} or a {@link ProverUnavailableException}; after a timeout the
      * change may take effect until a later one is acknowledged.
@@ -466,6 +467,19 @@ public final class Prover {
     /** Completes with the view of a sync that is sent after this call. */
     CompletableFuture<LogView> syncLog() {
         return mirror.syncNow();
+    }
+
+    /** Completes once {@code copy} is merged, which needs a directory that is as new as it. */
+    CompletableFuture<Void> mergeFetchedCopy(Fingerprint sender, StoredNetwork copy, Round round) {
+        return syncLog().thenCompose(view -> round.mergeCopies().apply(sender, List.of(copy)));
+    }
+
+    InSyncStatus getInSyncStatus() {
+        return inSyncStatus;
+    }
+
+    void setInSyncStatus(InSyncStatus newStatus) {
+        inSyncStatus = newStatus;
     }
 
     void recordReplication() {

@@ -4,7 +4,9 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.EnumMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -33,6 +35,7 @@ import org.hopproof.prover.budget.BudgetGroup;
 import org.hopproof.prover.budget.BudgetSettings;
 import org.hopproof.prover.budget.BudgetState;
 import org.hopproof.prover.replication.CustomerChange;
+import org.hopproof.prover.replication.FormerHosts;
 import org.hopproof.prover.replication.Partner;
 import org.hopproof.prover.replication.PartnerTable;
 import org.hopproof.prover.replication.Replicator;
@@ -67,6 +70,7 @@ public final class ProverGroup implements QuestionHandler, Closeable {
     private final Int2ObjectOpenHashMap<Prover> proverByAsn = new Int2ObjectOpenHashMap<>(16, 0.5f);
     private final Committer committer;
     private final PartnerTable partnerTable;
+    private final FormerHosts formerHosts;
     private final AtomicLong credentialVersion = new AtomicLong();
     private final Queue<Delivery> deliveries = new ConcurrentLinkedQueue<>();
     private final Responder responder;
@@ -100,6 +104,7 @@ public final class ProverGroup implements QuestionHandler, Closeable {
         this.mirror = mirror;
         this.clock = clock;
         partnerTable = new PartnerTable(host);
+        formerHosts = new FormerHosts(dataDirectory);
         List<StoredNetwork> networks = store.loadNetworks();
         QuestionCounters questionCounters = new QuestionCounters(networks.size());
         provers = IntStream.range(0, networks.size())
@@ -113,7 +118,8 @@ public final class ProverGroup implements QuestionHandler, Closeable {
                         index))
                 .toList();
         provers.forEach(prover -> proverByAsn.put(prover.getAsn(), prover));
-        committer = new Committer(provers, store, mirror, host, clock, wakeups::release, new LocalNetworks());
+        committer =
+                new Committer(provers, store, mirror, host, clock, wakeups::release, new LocalNetworks(), formerHosts);
         responder = new Responder(mirror, questionCounters);
         settingsCoordinator = new SettingsCoordinator(mirror, provers, partnerTable);
         budgetOpener = new BudgetOpener(
@@ -244,7 +250,11 @@ public final class ProverGroup implements QuestionHandler, Closeable {
 
     /** Returns whether each prover is ready, or lacks what the hosts that reply cannot give it. */
     public boolean isSettled() {
-        return provers.stream().noneMatch(prover -> prover.getStatus().state() == State.STARTING)
+        return provers.stream().noneMatch(prover -> {
+                    State state = prover.getStatus().state();
+                    return state == State.STARTING
+                            || (state == State.READY && prover.getInSyncStatus().isAwaited());
+                })
                 && getPartners().stream().allMatch(partner -> partner.isUp() || partner.isDown())
                 && (getPartners().isEmpty() || catchUp.isCaughtUp(mirror.getView()));
     }
@@ -372,10 +382,18 @@ public final class ProverGroup implements QuestionHandler, Closeable {
 
     private void runRounds() throws InterruptedException {
         String lastFailure = "";
+        List<Boolean> lastHealth = List.of();
         while (!isStopped) {
             wakeups.drainPermits();
             if (drainRequests()) {
                 refreshDirectory();
+            }
+            List<Partner> partners = getPartners();
+            List<Boolean> health = partners.stream().map(Partner::isDown).toList();
+            if (!health.equals(lastHealth)) {
+                // A lost contact must reach the log when it happens, and not with the next change of customers.
+                lastHealth = health;
+                committer.activateAll();
             }
             try {
                 mergeDeliveries();
@@ -393,21 +411,35 @@ public final class ProverGroup implements QuestionHandler, Closeable {
                     lastFailure = String.valueOf(e.getMessage());
                     LOGGER.warn("{}; retrying", lastFailure);
                 }
+                // A start raises the fence, which a full disk cannot record.
+                if (!ready.isDone() && isSettled()) {
+                    ready.complete(null);
+                }
                 reportStates();
                 Thread.sleep(RETRY_DELAY_MILLIS);
             }
         }
     }
 
+    /** A merge reconciles all waiting networks, so those of one sender share one. */
     private void mergeDeliveries() {
+        Map<Fingerprint, List<Delivery>> batches = new LinkedHashMap<>();
         for (Delivery delivery = deliveries.poll(); delivery != null; delivery = deliveries.poll()) {
-            try {
-                committer.mergeCopies(delivery.sender(), delivery.copies());
-                delivery.result().complete(null);
-            } catch (IOException e) {
-                delivery.result().completeExceptionally(e);
-            }
+            batches.computeIfAbsent(delivery.sender(), sender -> new ArrayList<>())
+                    .add(delivery);
         }
+        batches.forEach((sender, batch) -> {
+            try {
+                committer.mergeCopies(
+                        sender,
+                        batch.stream()
+                                .flatMap(delivery -> delivery.copies().stream())
+                                .toList());
+                batch.forEach(delivery -> delivery.result().complete(null));
+            } catch (IOException e) {
+                batch.forEach(delivery -> delivery.result().completeExceptionally(e));
+            }
+        });
     }
 
     /** What the replicator sees of this group. */
@@ -518,7 +550,8 @@ public final class ProverGroup implements QuestionHandler, Closeable {
         if (started != null) {
             started.close();
         }
-        try (lock;
+        try (formerHosts;
+                lock;
                 store) {
             BudgetGroup opened = budgets;
             if (opened != null) {

@@ -50,9 +50,12 @@ public final class ReadBarrier {
                 ? mergePartnerCopies(prover)
                 : mirror.syncNow()
                         .orTimeout(SINGLE_HOST_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS)
-                        .handle((view, failure) -> List.of());
+                        .handle((view, failure) -> {
+                            checkInSync(prover, Map.of());
+                            return List.of();
+                        });
         return unreachableHosts.thenApply(addresses -> {
-            ProverStatus status = answerCheck.getStatus(prover);
+            ProverStatus status = answerCheck.getCommitmentStatus(prover);
             if (!AnswerCheck.CURRENT_STATES.contains(status.state())) {
                 throw prover.createFailure(status.describeCause());
             }
@@ -81,6 +84,7 @@ public final class ReadBarrier {
                                 : prover.createFailure("this host cannot catch up with the log, so it may lack a change"
                                         + " made at another host; try again, or use another host");
                     }
+                    checkInSync(prover, copies);
                     return copies.entrySet().stream()
                             .filter(entry -> entry.getValue().join().isEmpty() && !hasOrderedAllChanges(prover))
                             .map(entry -> entry.getKey().getHost().address())
@@ -88,14 +92,28 @@ public final class ReadBarrier {
                 });
     }
 
+    /** Raises {@link ProverUnavailableException} unless this host, or one that has sent its copy, is in sync. */
+    private void checkInSync(Prover prover, Map<Partner, CompletableFuture<List<StoredNetwork>>> copies) {
+        LoggedNetwork logged = LoggedNetwork.find(mirror.getView().directory(), prover.getAsn());
+        if (logged != null
+                && answerCheck.getCommitmentStatus(prover).state() == ProverStatus.State.READY
+                && !logged.isInSync(prover.getNetwork(), host)
+                && copies.entrySet().stream()
+                        .noneMatch(entry -> entry.getValue().join().stream()
+                                .anyMatch(copy -> logged.isInSync(
+                                        copy, entry.getKey().getHost().fingerprint())))) {
+            throw prover.createFailure(InSyncStatus.OUT_OF_SYNC.describeCause());
+        }
+    }
+
     /**
-     * Returns whether this host has always been the committer, and has had every other host's copy since it started on
-     * what may be an old disk. A host of version 0.2.0 changes customers without the committer.
+     * Returns whether this host is the committer, and has had every other host's copy since it started on what may be an
+     * old disk. A committer of version 0.3.0 acknowledges changes alone, and a host of 0.2.0 without being the committer.
      */
     private boolean hasOrderedAllChanges(Prover prover) {
         LoggedNetwork logged = LoggedNetwork.find(mirror.getView().directory(), prover.getAsn());
         return logged != null
-                && logged.getFence() == 0
+                && (logged.getFence() == 0 || prover.getPartners().stream().allMatch(Partner::hasCurrentFormat))
                 && host.equals(logged.findCommitter())
                 && prover.areHostsUpgraded()
                 && prover.hasMergedAllPartners();

@@ -1,7 +1,7 @@
 package org.hopproof.prover;
 
 import java.util.ArrayDeque;
-import org.hopproof.prover.CustomerChangeAttempt.FenceCheck;
+import org.hopproof.prover.store.CustomerEdits;
 import org.hopproof.prover.store.NetworkSecrets;
 import org.hopproof.prover.store.StoredNetwork;
 import org.jspecify.annotations.Nullable;
@@ -30,7 +30,7 @@ final class RequestQueue {
      * Both {@code tree} and {@code secrets} are null for a change of customers and for a budget reset.
      *
      * @param epoch the epoch that holds the change, whatever follows it before the acknowledgement
-     * @param customerChange null unless the log does not show the change, which then needs every host
+     * @param edits null unless the change is one of customers alone, which needs every host of the in-sync set
      */
     private record Active(
             ChangeRequest request,
@@ -38,16 +38,18 @@ final class RequestQueue {
             @Nullable NetworkSecrets secrets,
             int epoch,
             long startNanos,
-            @Nullable CustomerChangeAttempt customerChange) {}
+            @Nullable CustomerEdits edits) {}
 
     private static final String TAKEOVER_CAUSE = "another host of the network took over during the change";
 
     private final Prover prover;
+    private final InSyncTracker inSyncTracker;
     private final ArrayDeque<Waiting> waiting = new ArrayDeque<>(0);
     private @Nullable Active active;
     private boolean isInEffect;
 
-    RequestQueue(Prover prover) {
+    RequestQueue(Prover prover, InSyncTracker inSyncTracker) {
+        this.inSyncTracker = inSyncTracker;
         this.prover = prover;
     }
 
@@ -72,29 +74,23 @@ final class RequestQueue {
         return prover.hasPartners() && round.syncNanos() - waiting.getFirst().arrivalNanos < 0;
     }
 
-    /** Starts to track {@code request}, whose change is on disk. Returns when its wait for the other hosts began. */
-    long activate(
+    /** Starts to track {@code request}, whose change is on disk. */
+    void activate(
             ChangeRequest request,
             int epoch,
             @Nullable CommittedPolicy tree,
             @Nullable NetworkSecrets secrets,
+            @Nullable CustomerEdits edits,
             Round round) {
-        long startNanos = round.nowNanos();
-        CustomerChangeAttempt customerChange = null;
         if (!waiting.isEmpty() && waiting.getFirst().request.equals(request)) {
-            Waiting saved = waiting.removeFirst();
-            startNanos =
-                    tree == null || saved.attempt.needsEpoch() ? saved.attempt.getStartNanos(startNanos) : startNanos;
-            customerChange = tree == null && saved.attempt.needsAllHosts() ? saved.attempt : null;
+            waiting.removeFirst();
         }
-        if (request instanceof ChangeRequest.Forwarded) {
-            // The standby waits for the copies.
-            request.result().complete(epoch);
-            return startNanos;
-        }
-        active = new Active(request, tree, secrets, epoch, startNanos, customerChange);
-        isInEffect = tree == null && secrets == null;
-        return startNanos;
+        active = new Active(request, tree, secrets, epoch, round.nowNanos(), edits);
+        isInEffect = tree == null && secrets == null && edits == null;
+    }
+
+    boolean hasActiveEdits() {
+        return active != null && active.edits() != null;
     }
 
     /**
@@ -108,11 +104,17 @@ final class RequestQueue {
         if (active == null) {
             return false;
         }
+        boolean isCommitter = round.host().equals(logged.findCommitter());
         if (!isInEffect) {
+            CustomerEdits edits = active.edits();
             isInEffect = (active.tree() != null && active.tree().hasRoot(logged.getRoot()))
-                    || (active.secrets() != null && logged.isLogged(active.secrets()));
+                    || (active.secrets() != null && logged.isLogged(active.secrets()))
+                    || (edits != null && network.customerEdits().includes(edits));
             if (!isInEffect) {
-                if (!logged.hasPendingChange(network) || !round.host().equals(logged.findCommitter())) {
+                boolean isPending = edits == null
+                        ? logged.hasPendingChange(network)
+                        : network.inSyncSet().pendingEdits().includes(edits);
+                if (!isPending || !isCommitter) {
                     failActive(TAKEOVER_CAUSE);
                 }
                 return false;
@@ -135,25 +137,19 @@ final class RequestQueue {
                 prover.copyToPartners();
             }
         }
-        CustomerChangeAttempt customerChange = active.customerChange();
-        if (customerChange == null || !customerChange.isCheckingFence()) {
-            if (prover.isWaitingForCopies(round.nowNanos() - active.startNanos())) {
-                return true;
-            }
-            if (customerChange != null && !prover.hasAllCopies()) {
-                failActive("another host of the network did not confirm the change of customers");
-                return false;
-            }
-            prover.recordReplication();
-        }
-        FenceCheck check = customerChange == null ? FenceCheck.UNCHANGED : customerChange.pollFence(round);
-        if (check == FenceCheck.PENDING) {
+        if (prover.isWaitingForCopies(round.nowNanos() - active.startNanos())) {
             return true;
         }
-        if (check == FenceCheck.CHANGED) {
-            failActive(TAKEOVER_CAUSE);
-            return false;
+        if (active.edits() != null && !prover.hasAllCopies()) {
+            if (!isCommitter) {
+                failActive(TAKEOVER_CAUSE);
+                return false;
+            }
+            if (!inSyncTracker.pollCopies(logged, round)) {
+                return true;
+            }
         }
+        prover.recordReplication();
         active.request().result().complete(active.epoch());
         active = null;
         return false;

@@ -15,7 +15,6 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.hopproof.core.policy.Policy;
-import org.hopproof.net.KnownIssue;
 import org.hopproof.prover.ProverFixture.TestHost;
 import org.hopproof.prover.replication.CustomerChange;
 import org.hopproof.prover.store.CustomerEdits;
@@ -28,36 +27,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** What an acknowledgement voids, and what a change of customers shows in the log. */
 class FencingTest extends StandbyTestBase {
-    private static Policy withCustomers(int... customers) {
-        return new Policy(1, asns(2), NONE, customers);
-    }
-
-    private static CompletableFuture<Integer> addCustomer(TestHost host, int customer) {
-        return host.getProver(1)
-                .updatePolicy(
-                        policy ->
-                                withCustomers(IntStream.concat(IntStream.of(policy.customers()), IntStream.of(customer))
-                                        .toArray()),
-                        asns(customer));
-    }
-
-    /** Saves a change of customers on the committer, whose link to the standby fails after the probe. */
-    private CompletableFuture<Integer> saveUnconfirmed(Policy policy) {
-        AtomicInteger evaluationCount = new AtomicInteger();
-        CompletableFuture<Integer> result = first.getProver(1)
-                .computePolicy(
-                        () -> {
-                            setPartitioned(evaluationCount.incrementAndGet() > 1);
-                            return policy;
-                        },
-                        null);
-        waitUntil(() -> policy.equals(first.getProver(1).getNetwork().findLatestPolicy()));
-        return result;
-    }
-
     @Test
     void keepsCustomerChangesAndRepeatedPoliciesOfBothHostsOutOfTheLog() {
-        // The committer has restarted, so its first repeated policy would commit an epoch.
+        // The committer has started without a standby, so its first repeated policy would commit an epoch.
         int epoch = first.getProver(1).setSealing(false).join();
         long height = fixture.log.getDirectory().getHeight();
         for (int step = 0; step < 8; step++) {
@@ -76,10 +48,11 @@ class FencingTest extends StandbyTestBase {
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void customerChangeInAPartitionStopsTheStandbyUntilItHasTheChange(boolean isReplacement) {
+    void customerChangeInAPartitionStaysOutOfTheLog(boolean isReplacement) {
         first.getProver(1).setPolicy(withCustomers(5, 6)).join();
-        long height = fixture.log.getDirectory().getHeight();
         setPartitioned(true);
+        waitUntilExcluded(second);
+        long height = fixture.log.getDirectory().getHeight();
         Supplier<CompletableFuture<Integer>> change =
                 () -> isReplacement ? second.getProver(1).setPolicy(withCustomers(5, 6, 8)) : addCustomer(second, 8);
         assertThatThrownBy(change.get()::join)
@@ -89,16 +62,14 @@ class FencingTest extends StandbyTestBase {
         assertThat(second.getProver(1).getPolicy()).isEqualTo(withCustomers(5, 6));
         assertThat(fixture.log.getDirectory().getHeight()).isEqualTo(height);
 
-        assertThat(first.getProver(1).setPolicy(withCustomers(6, 7)).join()).isEqualTo(2);
+        assertThat(first.getProver(1).setPolicy(withCustomers(6, 7)).join()).isEqualTo(1);
         assertThat(first.getProver(1).isReplicated()).isFalse();
-        waitUntil(() -> second.getProver(1).getStatus().state() == ProverStatus.State.CATCHING_UP);
         assertThatThrownBy(change.get()::join).hasCauseInstanceOf(ProverUnavailableException.class);
-        height = fixture.log.getDirectory().getHeight();
 
         setPartitioned(false);
         waitUntilReplicated();
         List.of(first, second).forEach(host -> waitUntilProves(host, withCustomers(6, 7)));
-        assertThat(change.get().join()).isEqualTo(2);
+        assertThat(change.get().join()).isEqualTo(1);
         for (TestHost host : List.of(first, second)) {
             waitUntilProves(host, isReplacement ? withCustomers(5, 6, 8) : withCustomers(6, 7, 8));
         }
@@ -110,7 +81,7 @@ class FencingTest extends StandbyTestBase {
         TestHost third = addStandby();
         third.stop();
         int epoch = fixture.getLoggedEpoch(1);
-        assertThat(addCustomer(second, 8).join()).isEqualTo(epoch + 1);
+        assertThat(addCustomer(second, 8).join()).isEqualTo(epoch);
         assertThat(second.getProver(1).isReplicated()).isFalse();
         third.start();
         List.of(first, second, third).forEach(host -> waitUntilProves(host, withCustomers(8)));
@@ -135,14 +106,6 @@ class FencingTest extends StandbyTestBase {
     }
 
     @Test
-    void repetitionOfAnUnconfirmedCustomerChangeCommitsAnEpoch() {
-        first.getProver(1).setSealing(false).join();
-        assertThatThrownBy(saveUnconfirmed(withCustomers(7))::join).hasMessageContaining("may still take effect");
-        assertThat(first.getProver(1).setPolicy(withCustomers(7)).join()).isEqualTo(3);
-        waitUntil(() -> second.getProver(1).getStatus().state() == ProverStatus.State.CATCHING_UP);
-    }
-
-    @Test
     void listFromAnOldDiskReplacesTheCustomersOfAnUnreachableStandby() throws IOException {
         Path oldDisk = copyDisk(first);
         waitUntilReplicated();
@@ -160,13 +123,15 @@ class FencingTest extends StandbyTestBase {
     @ValueSource(booleans = {false, true})
     void takeoverVoidsTheCustomerChangeThatTheStandbyDidNotConfirm(boolean isReplacement) {
         first.getProver(1).setPolicy(withCustomers(5, 6)).join();
-        assertThatThrownBy(saveUnconfirmed(withCustomers(6, 7))::join).hasMessageContaining("may still take effect");
+        CompletableFuture<Integer> unconfirmed = savePendingCustomers(() -> setPartitioned(true), 6, 7);
         // The new provider makes the standby take over, without having seen that AS7 replaced AS5.
         Policy expected = new Policy(1, asns(3), NONE, asns(5, 6, 8));
         assertThat(second.getProver(1)
                         .updatePolicy(policy -> expected, isReplacement ? null : asns(8))
                         .join())
                 .isEqualTo(2);
+        first.syncFailure = null;
+        assertThatThrownBy(unconfirmed::join).hasMessageContaining("may still take effect");
         setPartitioned(false);
         waitUntilReplicated();
         List.of(first, second).forEach(host -> waitUntilProves(host, expected));
@@ -181,8 +146,8 @@ class FencingTest extends StandbyTestBase {
         CompletableFuture<Integer> result = first.getProver(1)
                 .updatePolicy(
                         policy -> {
-                            // The second evaluation follows the probe, and precedes the write under the old fence.
-                            if (evaluationCount.incrementAndGet() == 2) {
+                            // The evaluation precedes the write under the old fence.
+                            if (evaluationCount.incrementAndGet() == 1) {
                                 second.getProver(1).updatePolicy(unused -> expected);
                                 waitUntil(() -> expected.equals(
                                         second.getProver(1).getNetwork().findLatestPolicy()));
@@ -253,27 +218,36 @@ class FencingTest extends StandbyTestBase {
 
     @Test
     void editOfTheProvidersFencesTheCustomerChangeOfACommitterThatDiedWaitingForItsStandby() throws IOException {
-        setPartitioned(true);
-        CompletableFuture<Integer> unacknowledged = addCustomer(first, 8);
-        waitUntil(() -> !first.getProver(1).hasAllCopies());
+        CompletableFuture<Integer> unacknowledged = savePendingCustomers(() -> setPartitioned(true), 8);
         first.stop();
-        // A machine that stalls for the whole wait lets the change finish, and then it must survive.
-        int[] customers = unacknowledged
-                .handle((epoch, failure) -> failure == null ? asns(8) : NONE)
-                .join();
+        first.syncFailure = null;
+        assertThatThrownBy(unacknowledged::join).hasMessageContaining("may still take effect");
         second.getProver(1)
                 .updatePolicy(policy -> new Policy(1, asns(3), NONE, policy.customers()))
                 .join();
         setPartitioned(false);
         first.start();
         waitUntilReplicated();
-        List.of(first, second).forEach(host -> waitUntilProves(host, new Policy(1, asns(3), NONE, customers)));
+        List.of(first, second).forEach(host -> waitUntilProves(host, withProviders(1, 3)));
     }
 
     /** Returns the append of a change that only the standby still holds, after the committer's restart on an old disk. */
     private Runnable forgetPendingChange(Policy policy) throws IOException {
+        return forgetPendingChange(policy, () -> {});
+    }
+
+    private Runnable forgetPendingChange(Policy policy, Runnable beforeRestart) throws IOException {
         Path oldDisk = copyDisk(first);
         waitUntilReplicated();
+        Runnable lateAppend = delayAppend(policy);
+        setPartitioned(true);
+        beforeRestart.run();
+        restartOn(first, oldDisk);
+        return lateAppend;
+    }
+
+    /** Stops the committer once it has sent the append of {@code policy}, and returns the arrival of that append. */
+    private Runnable delayAppend(Policy policy) throws IOException {
         CompletableFuture<Runnable> lateAppend = new CompletableFuture<>();
         first.appender = commands -> {
             lateAppend.complete(() -> fixture.log.append(commands).join());
@@ -282,35 +256,33 @@ class FencingTest extends StandbyTestBase {
         first.getProver(1).setPolicy(policy);
         lateAppend.join();
         assertThat(second.getProver(1).getNetwork().findLatestPolicy()).isEqualTo(policy);
-        setPartitioned(true);
+        first.stop();
         first.appender = fixture.log::append;
-        restartOn(first, oldDisk);
         return lateAppend.join();
     }
 
     @Test
     void committerOnAnOldDiskFencesThePendingChangeThatItsStandbyHolds() throws IOException {
         Runnable lateAppend = forgetPendingChange(withProviders(1, 3));
-        assertThat(first.getProver(1).setPolicy(withCustomers()).join()).isEqualTo(2);
+        assertThat(first.getProver(1).setPolicy(withCustomers()).join()).isEqualTo(1);
         lateAppend.run();
         setPartitioned(false);
         waitUntilReplicated();
-        assertThat(first.getProver(1).updatePolicy(policy -> policy).join()).isEqualTo(2);
+        assertThat(first.getProver(1).updatePolicy(policy -> policy).join()).isEqualTo(1);
         List.of(first, second).forEach(host -> waitUntilProves(host, withCustomers()));
     }
 
     @Test
     void repeatedPolicyAtTheStandbyFencesTheDelayedAppendOfARestartedCommitter() throws IOException {
-        first.getProver(1).setSealing(false).join();
-        copyDisk(first);
+        Runnable lateAppend = forgetPendingChange(withProviders(1, 3));
+        setPartitioned(false);
         waitUntilReplicated();
-        assertThat(second.getProver(1).setPolicy(withCustomers()).join()).isEqualTo(3);
-        assertThat(second.getProver(1).setPolicy(withCustomers()).join()).isEqualTo(3);
+        assertThat(second.getProver(1).setPolicy(withCustomers()).join()).isEqualTo(1);
+        lateAppend.run();
+        assertThat(fixture.getLoggedEpoch(1)).isEqualTo(1);
     }
 
-    /** Only the log can void the append, and a change of customers must not show there. */
     @Test
-    @KnownIssue
     void customerChangeFencesTheDelayedAppendOfARestartedCommitter() throws IOException {
         Runnable lateAppend = forgetPendingChange(withProviders(1, 3));
         setPartitioned(false);
@@ -321,11 +293,28 @@ class FencingTest extends StandbyTestBase {
     }
 
     @Test
+    void changeOfSecretsFencesTheDelayedAppendOfACommitterThatRestartedBesideItsStandby() throws IOException {
+        Path oldDisk = copyDisk(first);
+        waitUntilReplicated();
+        Runnable lateAppend = delayAppend(withProviders(1, 3));
+        restartOn(first, oldDisk);
+        first.getProver(1).getBudget().setBlocked(599, true).join();
+        lateAppend.run();
+        assertThat(fixture.getLoggedEpoch(1)).isEqualTo(1);
+    }
+
+    @Test
     void committerOnAnOldDiskGetsTheTreeOfItsDelayedAppend() throws IOException {
-        Runnable lateAppend = forgetPendingChange(withProviders(1, 3));
+        CompletableFuture<Void> raise = new CompletableFuture<>();
+        Runnable lateAppend = forgetPendingChange(withProviders(1, 3), () -> {
+            first.fenceAppender = commands -> raise.isDone()
+                    ? fixture.log.append(commands)
+                    : CompletableFuture.failedFuture(new IOException("no leader"));
+        });
         setPartitioned(false);
         waitUntilReplicated();
         lateAppend.run();
+        raise.complete(null);
         List.of(first, second).forEach(host -> waitUntilProves(host, withProviders(1, 3)));
     }
 
@@ -346,7 +335,7 @@ class FencingTest extends StandbyTestBase {
             saveWithoutCommit(new Policy(1, asns(4), asns(11), NONE));
             assertThat(first.getProver(1).getPolicy()).isEqualTo(original);
         } else {
-            saveUnconfirmed(withCustomers(12));
+            savePendingCustomers(() -> setPartitioned(true), 12);
         }
         first.stop();
         Policy expected = new Policy(1, asns(provider), NONE, asns(11));

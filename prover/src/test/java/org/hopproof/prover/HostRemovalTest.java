@@ -23,10 +23,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** A removed host gets no new secrets, and cannot act once the log holds the removal. */
 class HostRemovalTest extends StandbyTestBase {
-    private LoggedNetwork getLogged() {
-        return LoggedNetwork.find(fixture.log.getDirectory(), 1);
-    }
-
     private static StoredNetwork loadNetwork(TestHost host) throws IOException {
         try (NodeStore store = NodeStore.open(host.dataDirectory)) {
             return store.loadNetwork(1);

@@ -14,6 +14,7 @@ import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import org.hopproof.core.policy.Policy;
+import org.hopproof.net.Fingerprint;
 import org.hopproof.prover.ProverFixture.TestHost;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -52,6 +53,7 @@ class LinearizabilityTest extends StandbyTestBase {
         for (int round = 0; round < 16; round++) {
             int startEpoch = fixture.getLoggedEpoch(1);
             int startFence = getLoggedFence();
+            Fingerprint startCommitter = getLogged().findCommitter();
             setPartitioned(round % 4 >= 2);
             List<Write> writes = new ArrayList<>();
             for (TestHost host : hosts) {
@@ -77,9 +79,13 @@ class LinearizabilityTest extends StandbyTestBase {
             if (writes.stream()
                     .map(Write::policy)
                     .allMatch(policy -> policy.hasSameCommittedLists(lastRead) && !policy.equals(lastRead))) {
-                assertThat(getLoggedFence())
-                        .as("the fence after round %d, which changes customers only", round)
-                        .isEqualTo(startFence);
+                assertThat(List.of(fixture.getLoggedEpoch(1), getLogged().findCommitter()))
+                        .as("the epoch and the committer after round %d, which changes customers only", round)
+                        .containsExactly(startEpoch, startCommitter);
+                // A fault excludes the standby, with or without a change.
+                assertThat(getLoggedFence() - startFence)
+                        .as("the fence's increment in round %d", round)
+                        .isIn(0, round % 4 == 0 ? 0 : InSyncTracker.EXCLUSION_INCREMENT);
             }
             setPartitioned(false);
             if (crashed != null) {

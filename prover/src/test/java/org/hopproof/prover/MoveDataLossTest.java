@@ -6,64 +6,106 @@ import static org.hopproof.prover.ProverFixture.NONE;
 import static org.hopproof.prover.ProverFixture.asns;
 
 import java.io.IOException;
-import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.hopproof.core.policy.Policy;
-import org.hopproof.net.Environment;
 import org.hopproof.net.FileTrees;
-import org.hopproof.net.KnownIssue;
 import org.hopproof.prover.ProverFixture.TestHost;
 import org.hopproof.prover.replication.MoveFile;
+import org.hopproof.prover.store.NodeStore;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** Known cases in which a move from a copy of the standby's files drops an acknowledged change of customers. */
+/** A move from a copy of the standby's files keeps the changes that were acknowledged after the copy. */
 class MoveDataLossTest extends StandbyTestBase {
-    private Path movedDisk;
+    private TestHost moved;
 
     @BeforeEach
     void prepareMove() throws IOException {
-        movedDisk = copyDisk(second);
+        moved = fixture.createHost();
+        FileTrees.copySecret(copyDisk(second), moved.dataDirectory);
         MoveFile.saveKey(
-                movedDisk,
+                moved.dataDirectory,
                 second.replication.identity(),
                 List.of(second.getProver(1).getNetwork()));
+        try (NodeStore store = NodeStore.open(moved.dataDirectory)) {
+            store.setMoveRequested(List.of(1), true);
+        }
         waitUntilReplicated();
     }
 
     @Test
-    @KnownIssue
     void moveKeepsTheCustomersOfAHostThatIsDown() throws IOException {
-        addCustomerAndStopHosts();
-        MoveFile.fetchLastChanges(movedDisk, Environment.SYSTEM);
+        addCustomer(first, 9).join();
+        first.stop();
+        second.stop();
+        moved.start();
+        assertThat(moved.getProver(1).getStatus()).isEqualTo(InSyncStatus.OUT_OF_SYNC);
+        assertThat(getLogged().findCommitter()).isEqualTo(first.fingerprint);
 
-        assertThat(finishMove().customers()).as("the customers").containsExactly(9);
+        first.start();
+        waitUntilMoved(withCustomers(9));
+        assertThat(fixture.getLoggedEpoch(1)).isEqualTo(1);
     }
 
     @Test
-    @KnownIssue
-    void moveKeepsAChangeOfCustomersBetweenItsFetchAndItsTakeover() throws IOException {
-        MoveFile.fetchLastChanges(movedDisk, Environment.SYSTEM);
-        addCustomerAndStopHosts();
-
-        assertThat(finishMove().customers()).as("the customers").containsExactly(9);
-    }
-
-    /** Repeats the change while it is refused because a host has not replied in time. */
-    private void addCustomerAndStopHosts() throws IOException {
-        waitUntil(() -> first.getProver(1)
-                .setPolicy(new Policy(1, asns(2), NONE, asns(9)))
-                .handle((epoch, failure) -> failure == null)
-                .join());
+    void moveWithoutTheOtherHostsProceedsWithAllThreeLists() throws IOException {
         first.stop();
         second.stop();
+        moved.start();
+        moved.getProver(1).setPolicy(withCustomers(7)).join();
+        waitUntilMoved(withCustomers(7));
     }
 
-    /** Returns the policy on the new host. */
-    private Policy finishMove() throws IOException {
-        TestHost moved = fixture.createHost();
-        FileTrees.copySecret(movedDisk, moved.dataDirectory);
-        MovedLedgerTest.moveNetwork(moved);
-        return moved.getProver(1).getPolicy();
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void moveKeepsAChangeOfCustomersBetweenItsFetchAndItsTakeover(boolean isOtherHostStopped) throws IOException {
+        CompletableFuture<Void> fetched = new CompletableFuture<>();
+        CompletableFuture<Void> takeover = new CompletableFuture<>();
+        moved.appender = commands -> {
+            fetched.complete(null);
+            return takeover.thenCompose(unused -> fixture.log.append(commands));
+        };
+        CompletableFuture<Void> ready = moved.startAsync();
+        waitUntil(fetched::isDone);
+        addCustomer(first, 9).join();
+        if (isOtherHostStopped) {
+            first.stop();
+            second.stop();
+        }
+        takeover.complete(null);
+        waitUntil(ready::isDone);
+        if (isOtherHostStopped) {
+            assertThat(findDecidingPolicy(moved)).isNull();
+            moved.stop();
+            moved.start();
+            assertThat(findDecidingPolicy(moved)).isNull();
+            first.start();
+        }
+        waitUntilMoved(withCustomers(9));
+    }
+
+    @Test
+    void moveKeepsTheChangesThatWereMadeWhileItsHostWasStopped() throws IOException {
+        second.stop();
+        first.getProver(1).setPolicy(withCustomers(5, 6)).join();
+        Policy expected = new Policy(1, asns(3), NONE, asns(6));
+        first.getProver(1).setPolicy(expected).join();
+        expected = new Policy(1, asns(3), NONE, NONE);
+        first.getProver(1).setPolicy(expected).join();
+        moved.start();
+
+        waitUntilMoved(expected);
+        assertThat(fixture.getLoggedEpoch(1)).isEqualTo(2);
+    }
+
+    /** Fails if the new host decides routes from any other policy first. */
+    private void waitUntilMoved(Policy expected) {
+        waitUntil(() -> findDecidingPolicy(moved) != null);
+        assertThat(findDecidingPolicy(moved)).isEqualTo(expected);
+        waitUntil(
+                () -> !moved.dataDirectory.resolve("replaced-host.pem").toFile().exists());
     }
 }

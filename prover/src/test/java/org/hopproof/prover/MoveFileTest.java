@@ -42,7 +42,6 @@ class MoveFileTest extends StandbyTestBase {
         try (NodeStore store = NodeStore.open(disk)) {
             assertThat(store.loadNetwork(1).findLatestPolicy()).isEqualTo(policy);
         }
-        assertThat(disk).isDirectoryNotContaining("glob:**replaced-host.pem");
     }
 
     @Test
@@ -83,21 +82,5 @@ class MoveFileTest extends StandbyTestBase {
         }
         assertThat(new SharedSettings(second.dataDirectory, Clock.SYSTEM).isLost(1))
                 .isTrue();
-    }
-
-    @Test
-    void opensTheEpochOfACustomerChangeThatWasMadeWhileTheHostWasStopped() throws IOException {
-        Path disk = copyDisk(second);
-        MoveFile.saveKey(
-                disk, second.replication.identity(), List.of(second.getProver(1).getNetwork()));
-        second.stop();
-        Policy policy = new Policy(1, new int[] {2}, new int[0], new int[] {9});
-        assertThat(first.getProver(1).setPolicy(policy).join()).isEqualTo(2);
-
-        MoveFile.fetchLastChanges(disk, Environment.SYSTEM);
-
-        first.stop();
-        restartOn(second, disk);
-        assertThat(second.getProver(1).getPolicy()).isEqualTo(policy);
     }
 }

@@ -30,6 +30,7 @@ import org.hopproof.log.directory.Block;
 import org.hopproof.log.directory.Command;
 import org.hopproof.log.directory.Directory;
 import org.hopproof.log.directory.Federation;
+import org.hopproof.log.directory.HostOperation;
 import org.hopproof.log.directory.Outcome;
 import org.hopproof.net.Clock;
 import org.hopproof.net.Fingerprint;
@@ -58,7 +59,7 @@ final class ProverFixture implements AutoCloseable {
     private final EventLoop eventLoop = new DefaultEventLoop();
     private final OpeningVerifier verifier = new OpeningVerifier();
     private final AtomicLong clockOffsetNanos = new AtomicLong();
-    private final Clock clock = new Clock() {
+    final Clock clock = new Clock() {
         @Override
         public long getMonotonicNanos() {
             return System.nanoTime() + clockOffsetNanos.get();
@@ -157,6 +158,7 @@ final class ProverFixture implements AutoCloseable {
         final Path dataDirectory;
         Fingerprint fingerprint;
         volatile Function<List<Command>, CompletableFuture<List<Outcome>>> appender = log::append;
+        volatile Function<List<Command>, CompletableFuture<List<Outcome>>> fenceAppender = log::append;
         volatile LongFunction<CompletableFuture<List<Block>>> blockReader = log::readBlocks;
         volatile IOException syncFailure;
         BudgetSettings budgetSettings = BudgetSettings.DEFAULT;
@@ -272,6 +274,9 @@ final class ProverFixture implements AutoCloseable {
         public CompletableFuture<List<Outcome>> append(List<Command> commands) {
             boolean isCheckpoint =
                     commands.get(0).operation().getClass().getSimpleName().equals("CheckpointLedger");
+            if (commands.size() > 1 && commands.get(0).operation() instanceof HostOperation.TakeOver) {
+                return fenceAppender.apply(commands);
+            }
             return isCheckpoint ? log.append(commands) : appender.apply(commands);
         }
 

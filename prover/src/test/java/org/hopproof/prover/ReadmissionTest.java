@@ -31,10 +31,6 @@ class ReadmissionTest extends StandbyTestBase {
         fixture.admitNetworks(1);
     }
 
-    private LoggedNetwork getLogged() {
-        return LoggedNetwork.find(fixture.log.getDirectory(), 1);
-    }
-
     /** A host of version 0.3.0 reads no history, and binds itself whatever its secrets. */
     private void bindAsVersion030(TestHost host) {
         NetworkKeys keys = fixture.networks.get(1).keys();

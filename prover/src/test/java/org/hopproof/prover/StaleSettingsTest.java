@@ -63,7 +63,7 @@ class StaleSettingsTest extends StandbyTestBase {
         setMode(first, "report_only");
         fixture.advanceClock(Duration.ofSeconds(35));
         second.mirror.syncNow().join();
-        waitUntil(() -> second.group.isServingAny());
+        waitUntil(second.group::isSettled);
 
         assertThat(findTrustedMode(second)).as("the mode").isNotEqualTo("enforce");
     }
@@ -72,6 +72,7 @@ class StaleSettingsTest extends StandbyTestBase {
     void runningHostOnlyReportsFromAMissedChangeUntilItHasIt() throws IOException {
         setMode(first, "enforce");
         waitUntil(() -> "enforce".equals(findTrustedMode(second)));
+        waitUntilMarkersAreExchanged();
         setPartitioned(true);
         setMode(first, "report_only");
         waitUntil(() -> findTrustedMode(second) == null);

@@ -317,6 +317,22 @@ class StandbyTest extends StandbyTestBase {
     }
 
     @Test
+    void keyRotationFinishesWhileChangesAlternateBetweenTheHosts() throws IOException {
+        NetworkKeys keys = NetworkKeys.generate();
+        submitRequest(first, SecretsRequest.rotateKeys(keys));
+        for (int step = 0; step < 12; step++) {
+            Prover prover = (step % 2 == 0 ? second : first).getProver(1);
+            Policy policy = withProviders(1, 10 + step);
+            // A change can lose to the rotation's own epoch.
+            waitUntil(() -> prover.setPolicy(policy)
+                    .handle((epoch, failure) -> failure == null)
+                    .join());
+            fixture.advanceClock(Duration.ofSeconds(2));
+        }
+        assertThat(first.getProver(1).getNetwork().keys().toBytes()).isEqualTo(keys.toBytes());
+    }
+
+    @Test
     void losesNoAcknowledgedEditAmongConcurrentOnesAtThreeHosts() throws IOException {
         List<TestHost> hosts = List.of(first, second, addStandby());
         Random random = new Random(1);

@@ -2,6 +2,8 @@ package org.hopproof.prover;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.hopproof.net.Polling.waitUntil;
+import static org.hopproof.prover.ProverFixture.NONE;
+import static org.hopproof.prover.ProverFixture.asns;
 import static org.hopproof.prover.ProverFixture.withProviders;
 
 import io.netty.channel.Channel;
@@ -13,11 +15,15 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.hopproof.core.policy.Policy;
 import org.hopproof.log.directory.Directory;
 import org.hopproof.log.directory.HostRecord;
+import org.hopproof.net.Address;
 import org.hopproof.net.Clock;
 import org.hopproof.net.FileTrees;
 import org.hopproof.net.Identity;
@@ -37,7 +43,6 @@ import org.junit.jupiter.api.parallel.ExecutionMode;
 /** Hosts of AS1 that replicate over real TLS connections. */
 @Execution(ExecutionMode.CONCURRENT)
 abstract class StandbyTestBase extends ProverTestBase {
-    private final List<Channel> channels = new CopyOnWriteArrayList<>();
     private final List<HostRecord> hostList = new ArrayList<>();
     private volatile boolean isPartitioned;
 
@@ -46,6 +51,12 @@ abstract class StandbyTestBase extends ProverTestBase {
 
     /** While it is set, the connections that this host opens fail. */
     private volatile TestHost hostWithoutCalls;
+
+    /** While it is set, the connections from and to this host fail. */
+    private volatile TestHost isolatedHost;
+
+    private final Map<Channel, List<Address>> endsByChannel = new ConcurrentHashMap<>();
+    private final Map<TestHost, Address> addresses = new ConcurrentHashMap<>();
 
     TestHost first;
     TestHost second;
@@ -67,10 +78,11 @@ abstract class StandbyTestBase extends ProverTestBase {
         Identity identity = Identity.generate();
         host.fingerprint = identity.getFingerprint();
         hostList.add(new HostRecord(TestAddresses.reserveAddress(), identity.getFingerprint()));
+        addresses.put(host, hostList.get(hostList.size() - 1).address());
         host.replication = new Replicator.Settings(
                 identity,
                 (target, pipeline) -> {
-                    channels.add(pipeline.channel());
+                    endsByChannel.put(pipeline.channel(), List.of(addresses.get(host), target));
                     pipeline.addFirst(new ChannelInboundHandlerAdapter() {
                         @Override
                         public void channelRead(ChannelHandlerContext context, Object message) {
@@ -81,7 +93,7 @@ abstract class StandbyTestBase extends ProverTestBase {
                             }
                         }
                     });
-                    if (isPartitioned || host == hostWithoutCalls) {
+                    if (isPartitioned || host == hostWithoutCalls || isIsolated(pipeline.channel())) {
                         pipeline.close();
                     }
                 },
@@ -94,6 +106,7 @@ abstract class StandbyTestBase extends ProverTestBase {
         TestHost standby = createStandby();
         waitUntil(
                 () -> first.getProver(1).getHosts().stream().allMatch(host -> host.isReachable() && host.isCurrent()));
+        waitUntilInSync(standby);
         return standby;
     }
 
@@ -119,10 +132,23 @@ abstract class StandbyTestBase extends ProverTestBase {
     void setPartitioned(boolean isCutOff) {
         isPartitioned = isCutOff;
         if (isCutOff) {
-            channels.stream()
+            endsByChannel.keySet().stream()
                     .filter(Channel::isOpen)
                     .forEach(channel -> channel.close().awaitUninterruptibly());
         }
+    }
+
+    /** Cuts {@code host} off from the other hosts, or ends that if it is null. */
+    void isolateHost(TestHost host) {
+        isolatedHost = host;
+        endsByChannel.keySet().stream()
+                .filter(channel -> channel.isOpen() && isIsolated(channel))
+                .forEach(channel -> channel.close().awaitUninterruptibly());
+    }
+
+    private boolean isIsolated(Channel channel) {
+        TestHost host = isolatedHost;
+        return host != null && endsByChannel.get(channel).contains(addresses.get(host));
     }
 
     /** Leaves {@code host} able to reply, but not to call. */
@@ -167,12 +193,71 @@ abstract class StandbyTestBase extends ProverTestBase {
     }
 
     int getLoggedFence() {
-        return LoggedNetwork.find(fixture.log.getDirectory(), 1).getFence();
+        return getLogged().getFence();
     }
 
     void waitUntilReplicated() {
         waitUntil(() -> Stream.of(first, second)
                 .flatMap(host -> host.getProver(1).getHosts().stream())
                 .allMatch(host -> host.isReachable() && host.isCurrent()));
+        waitUntilInSync(first);
+        waitUntilInSync(second);
+    }
+
+    void waitUntilInSync(TestHost host) {
+        waitUntil(() -> getLogged().isInSync(host.getProver(1).getNetwork(), host.fingerprint)
+                && host.getProver(1).getInSyncStatus().isInSync());
+    }
+
+    void waitUntilExcluded(TestHost host) {
+        waitUntil(() -> !host.getProver(1).getInSyncStatus().isInSync());
+    }
+
+    LoggedNetwork getLogged() {
+        return LoggedNetwork.find(fixture.log.getDirectory(), 1);
+    }
+
+    /** Returns all that a host's commands can change in the log's row. */
+    List<Long> getLoggedState() {
+        LoggedNetwork logged = getLogged();
+        return List.of((long) logged.getLastEpoch(), (long) logged.getFence(), logged.getSequence());
+    }
+
+    /** Returns the policy from which {@code host} decides routes after a sync, or null if it decides none. */
+    Policy findDecidingPolicy(TestHost host) {
+        Directory directory = host.mirror.syncNow().join().directory();
+        // After a jump of the clock, the host decides nothing until it has asked the other hosts.
+        waitUntil(host.group::isSettled);
+        CommittedPolicy committed = host.group
+                .getAnswerCheck()
+                .findCommitted(host.getProver(1), directory.getEpoch(directory.findIndex(1)));
+        return committed == null ? null : committed.policy();
+    }
+
+    static Policy withCustomers(int... customers) {
+        return new Policy(1, asns(2), NONE, customers);
+    }
+
+    static CompletableFuture<Integer> addCustomer(TestHost host, int customer) {
+        return host.getProver(1)
+                .updatePolicy(
+                        policy ->
+                                withCustomers(IntStream.concat(IntStream.of(policy.customers()), IntStream.of(customer))
+                                        .toArray()),
+                        asns(customer));
+    }
+
+    /** Saves a list of customers on the first host, which loses the log and suffers {@code fault} just before the write. */
+    CompletableFuture<Integer> savePendingCustomers(Runnable fault, int... customers) {
+        CompletableFuture<Integer> result = first.getProver(1)
+                .computePolicy(
+                        () -> {
+                            first.syncFailure = new IOException("the log is unreachable");
+                            fault.run();
+                            return withCustomers(customers);
+                        },
+                        null);
+        waitUntil(() -> first.getProver(1).getNetwork().inSyncSet().hasPendingEdits());
+        return result;
     }
 }

@@ -6,17 +6,14 @@ import static org.hopproof.prover.ProverFixture.asns;
 
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicInteger;
 import org.hopproof.core.policy.Policy;
-import org.hopproof.net.KnownIssue;
 import org.hopproof.prover.store.Access;
 import org.hopproof.prover.store.SecretsRequest;
 import org.junit.jupiter.api.Test;
 
-/** Known cases in which a change takes effect after a later, acknowledged one. */
+/** A failed change of customers does not take effect after a later, acknowledged change of any kind. */
 class SupersededChangeTest extends StandbyTestBase {
     @Test
-    @KnownIssue
     void changeOfSecretsVoidsAFailedChangeOfCustomers() throws IOException {
         failCustomerChange();
         submitRequest(second, SecretsRequest.replaceCredential(Access.ROUTER, "router"));
@@ -25,7 +22,6 @@ class SupersededChangeTest extends StandbyTestBase {
     }
 
     @Test
-    @KnownIssue
     void policyEditOfARestartedStandbyVoidsAFailedChangeOfCustomers() throws IOException {
         failCustomerChange();
         second.stop();
@@ -37,27 +33,23 @@ class SupersededChangeTest extends StandbyTestBase {
         assertThat(reconnectAndReadCustomers()).as("the customers").containsExactly(5);
     }
 
-    /** Commits the customer AS5. Its replacement by AS6 then fails, since the link is cut between probe and copy. */
-    private void failCustomerChange() {
+    /** Sets the customer AS5. Its replacement by AS6 then fails, since the committer stops between write and copy. */
+    private void failCustomerChange() throws IOException {
         waitUntilReplicated();
-        first.getProver(1).setPolicy(new Policy(1, asns(4), NONE, asns(5))).join();
-        waitUntilReplicated();
-        AtomicInteger evaluationCount = new AtomicInteger();
-        CompletableFuture<Integer> result = first.getProver(1)
-                .computePolicy(
-                        () -> {
-                            setPartitioned(evaluationCount.incrementAndGet() > 1);
-                            return new Policy(1, asns(4), NONE, asns(6));
-                        },
-                        null);
+        first.getProver(1).setPolicy(withCustomers(5)).join();
+        CompletableFuture<Integer> result = savePendingCustomers(() -> setPartitioned(true), 6);
+        first.stop();
         assertThat(result.handle((epoch, failure) -> failure).join()).hasMessageContaining("may still take effect");
     }
 
-    /** Returns the customers on the standby once it has the other host's copy. */
-    private int[] reconnectAndReadCustomers() {
+    /** Returns the customers on the standby once it has the other host's copy, and has ordered another change. */
+    private int[] reconnectAndReadCustomers() throws IOException {
         setPartitioned(false);
+        first.syncFailure = null;
+        first.start();
         first.getProver(1).copyToPartners();
         waitUntilReplicated();
+        second.getProver(1).updatePolicy(policy -> policy).join();
         return second.getProver(1).getPolicy().customers();
     }
 }

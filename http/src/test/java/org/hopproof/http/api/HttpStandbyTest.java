@@ -14,7 +14,6 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicInteger;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.hopproof.core.BadInputException;
 import org.hopproof.core.policy.Policy;
@@ -41,8 +40,6 @@ import org.hopproof.net.Transport;
 import org.hopproof.net.WallClock;
 import org.hopproof.node.Host;
 import org.hopproof.node.HostSettings;
-import org.hopproof.prover.NetworkHost;
-import org.hopproof.prover.Prover;
 import org.hopproof.prover.budget.BudgetSettings;
 import org.hopproof.prover.replication.RejoinFile;
 import org.hopproof.prover.replication.Replicator;
@@ -108,10 +105,6 @@ class HttpStandbyTest {
         assertSameResponse("policy");
         committer.changePolicy("remove_customers = [64503]");
         assertSameResponse("policy/suggestion");
-        saveUnconfirmedCustomers(64503);
-        assertSameResponse("policy");
-        saveUnconfirmedCustomers();
-        assertSameResponse("policy/suggestion");
         committer.changePolicy("add_providers = [64503]");
         assertSameResponse("tokens");
         int epoch = committer.changePolicy("remove_peers = [64502]");
@@ -144,7 +137,7 @@ class HttpStandbyTest {
     void waitsUntilTheProverHasAppliedWhatTheMirrorShows() throws Exception {
         CompletableFuture<List<Outcome>> append = new CompletableFuture<>();
         standby.appendResponse = append;
-        standby.host.findNode(ASN).getProver().setSealing(false);
+        standby.host.findNode(ASN).getProver().getBudget().setBlocked(64503, true);
         waitUntil(() -> standby.hasSentTakeover);
         committer.changePolicy("add_peers = [64502]");
         standby.host.getMirror().syncNow().join();
@@ -186,8 +179,12 @@ class HttpStandbyTest {
 
     @Test
     void marksAPolicyThatMayLackCustomersAndRefusesToWriteItBack() throws Exception {
+        committer.isBlocked = false;
         standby.blockOutgoingCalls();
-        saveUnconfirmedCustomers(64503);
+        committer.changePolicy("add_customers = [64503]");
+        waitUntil(() -> standby.host.findNode(ASN).getProver().isNeighborListed(64503));
+        // The second change is acknowledged after the standby has the in-sync set that names it again.
+        committer.changePolicy("add_customers = [64503]");
         ObjectNode policy = standby.client.get("policy", ObjectNode.class);
 
         assertThatThrownBy(() -> committer.client.send(HttpMethod.PUT, "policy", policy, JsonNode.class))
@@ -202,21 +199,6 @@ class HttpStandbyTest {
                 .isFalse();
         committer.client.send(HttpMethod.PATCH, "policy", policy.without("customers"), JsonNode.class);
         assertThat(committer.client.getPolicy().customers()).containsExactly(64503);
-    }
-
-    /** Leaves {@code customers} on the committer alone, whose link to the standby fails after the probe. */
-    private void saveUnconfirmedCustomers(int... customers) {
-        Prover prover = committer.host.findNode(ASN).getProver();
-        committer.isBlocked = false;
-        waitUntil(() -> prover.getHosts().stream().allMatch(NetworkHost::isReachable));
-        AtomicInteger evaluationCount = new AtomicInteger();
-        CompletableFuture<Integer> result = prover.updatePolicy(policy -> {
-            if (evaluationCount.incrementAndGet() > 1) {
-                committer.blockOutgoingCalls();
-            }
-            return new Policy(ASN, policy.providers(), policy.peers(), customers);
-        });
-        assertThatThrownBy(result::join).hasMessageContaining("did not confirm the change of customers");
     }
 
     @Test

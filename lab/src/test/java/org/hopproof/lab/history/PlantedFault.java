@@ -28,8 +28,7 @@ enum PlantedFault {
     EARLY_ACKNOWLEDGEMENT(
             "prover",
             "prover/NetworkState",
-            "pendingSinceNanos = requests.activate(\n"
-                    + "                    change.request(), change.epoch(), change.tree(), hasNewPending ? pending : null, round);",
+            "requests.activate(change.request(), change.epoch(), change.tree(), newSecrets, newEdits, round);",
             "change.request().result().complete(change.tree() == null ? prover.getStatus().epoch() : change.tree().getEpoch());"),
     SKIPPED_USABILITY_CHECK("log", "log/client/LogView", "getAgeMillis(clock) < USABLE_MILLIS", "isSynced()"),
     MIXED_EPOCHS("verifier", "verifier/cache/LinkEnd", "directory.getEpoch(index) ^ getEpoch(word)", "0"),

@@ -158,6 +158,29 @@ public final class Commands {
     }
 
     /**
+     * Raises the fence by twice {@code roundTripCount} and keeps the committer, with takeovers by {@code standby} and
+     * back. Append the commands in one request, so that no reader sees {@code standby} as the committer.
+     */
+    public static List<Command> raiseFence(
+            Directory directory, int asn, NetworkKeys keys, Fingerprint standby, int roundTripCount) {
+        NetworkRecord network = directory.getNetwork(asn);
+        Fingerprint committer = directory.getHostFingerprint(network.slots().getCommitterIndex());
+        List<Command> commands = new ArrayList<>();
+        for (int index = 0; index < 2 * roundTripCount; index++) {
+            commands.add(sign(
+                    directory,
+                    keys,
+                    new HostOperation.TakeOver(
+                            asn,
+                            network.revision() + index,
+                            network.lastEpoch(),
+                            network.securitySequence(),
+                            index % 2 == 0 ? standby : committer)));
+        }
+        return commands;
+    }
+
+    /**
      * Publishes the route of {@code host}. {@code asn} is any member that is bound to that host. Replicas accept it only
      * from that host or from the federation operator.
      */

@@ -16,7 +16,6 @@ import org.hopproof.log.directory.HostRecord;
 import org.hopproof.log.wire.Method;
 import org.hopproof.log.wire.RpcClient;
 import org.hopproof.log.wire.RpcException;
-import org.hopproof.net.DurableFiles;
 import org.hopproof.net.Environment;
 import org.hopproof.net.Identity;
 import org.hopproof.net.Transport;
@@ -26,13 +25,13 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The host key that a move has replaced, until the next start. The other hosts accept only that key, and may have
+ * The host key that a move has replaced, until the move is finished. The other hosts accept only that key, and may have
  * acknowledged changes since that the log does not hold. Secret.
  */
 public final class MoveFile {
-    private static final String FILE_NAME = "replaced-host.pem";
+    static final String FILE_NAME = "replaced-host.pem";
     private static final Logger LOGGER = LoggerFactory.getLogger(MoveFile.class);
-    private static final long CALL_TIMEOUT_SECONDS = 10;
+    static final long CALL_TIMEOUT_SECONDS = 10;
 
     private MoveFile() {}
 
@@ -44,7 +43,7 @@ public final class MoveFile {
         }
     }
 
-    private static List<HostRecord> listPartners(List<StoredNetwork> networks, Identity identity) {
+    static List<HostRecord> listPartners(List<StoredNetwork> networks, Identity identity) {
         return networks.stream()
                 .filter(network -> network.secrets().findHostPosition(identity.getFingerprint()) >= 0)
                 .flatMap(network -> network.secrets().hosts().stream())
@@ -54,8 +53,8 @@ public final class MoveFile {
     }
 
     /**
-     * Merges the customers and enforcement settings of the hosts that the move is about to stop, as far as they reply,
-     * and deletes the replaced key. Call it before the node opens {@code dataDirectory}. It blocks.
+     * Merges the customers and enforcement settings of the hosts that the move is about to stop, as far as they reply.
+     * Call it before the node opens {@code dataDirectory}. It blocks.
      */
     public static void fetchLastChanges(Path dataDirectory, Environment environment) throws IOException {
         Path file = dataDirectory.resolve(FILE_NAME);
@@ -71,7 +70,7 @@ public final class MoveFile {
                     mergeChanges(client, store, settings);
                 } catch (ExecutionException e) {
                     LOGGER.warn(
-                            "the move drops any change that only the host at {} has: {}",
+                            "the move cannot fetch the last changes of the host at {}: {}",
                             partner.address(),
                             RpcException.from(e).getMessage());
                 }
@@ -80,8 +79,6 @@ public final class MoveFile {
             Thread.currentThread().interrupt();
             throw new InterruptedIOException("interrupted while fetching the other hosts' changes");
         }
-        Files.delete(file);
-        DurableFiles.syncPath(dataDirectory);
     }
 
     private static void mergeChanges(RpcClient client, NodeStore store, SharedSettings settings)

@@ -70,6 +70,10 @@ final class PartnerLink implements AutoCloseable {
 
     /** Fails if the partner does not share {@code asn}. Version 0.2.0 ignores the request and sends all networks. */
     CompletableFuture<StoredNetwork> fetchCopy(int asn) {
+        return fetchCopy(client, asn);
+    }
+
+    static CompletableFuture<StoredNetwork> fetchCopy(RpcClient client, int asn) {
         return client.call(Method.READ_NETWORKS, encodeReadRequest(asn), Messages::readNetworks)
                 .thenApply(copies -> copies.stream()
                         .filter(copy -> copy.asn() == asn)

@@ -10,8 +10,8 @@ import org.hopproof.log.directory.Binary;
 
 /**
  * The changes of a network's customers, as a last-writer-wins map that overrides the list in any commitment. They stay
- * out of the log, where their time would pair them with the customer's new epoch. Hosts that were cut off from each
- * other merge their maps, and so keep each other's changes. Immutable.
+ * out of the log, where their time would pair them with the customer's new epoch. Hosts merge their maps, which
+ * hold only changes that the {@link InSyncSet} has confirmed or the log has accepted. Immutable.
  *
  * <p>The time of a change is logical: the committer's fence, then the epoch, then a count. No clock orders changes.
  *
@@ -20,7 +20,7 @@ import org.hopproof.log.directory.Binary;
  *     which is never a customer, marks the latest change of any kind
  */
 public record CustomerEdits(Map<Integer, Long> versions) {
-    static final CustomerEdits NONE = new CustomerEdits(Map.of());
+    public static final CustomerEdits NONE = new CustomerEdits(Map.of());
 
     /** The key whose version marks a replacement of the whole list. */
     public static final int WHOLE_LIST = 0;
@@ -109,9 +109,14 @@ public record CustomerEdits(Map<Integer, Long> versions) {
         return merge(new CustomerEdits(raised));
     }
 
-    /** Returns this object if {@code other} has nothing newer. */
+    /** Returns whether {@code other} has nothing newer. */
+    public boolean includes(CustomerEdits other) {
+        return other.versions.entrySet().stream().allMatch(entry -> entry.getValue() <= getVersion(entry.getKey()));
+    }
+
+    /** Returns this object if it {@link #includes} {@code other}. */
     public CustomerEdits merge(CustomerEdits other) {
-        if (other.versions.entrySet().stream().allMatch(entry -> entry.getValue() <= getVersion(entry.getKey()))) {
+        if (includes(other)) {
             return this;
         }
         Map<Integer, Long> merged = new HashMap<>(versions);

@@ -33,7 +33,8 @@ public record StoredNetwork(
         @Nullable Policy initialPolicy,
         boolean isInitiallySealing,
         boolean isUpgraded,
-        LocalHistory history) {
+        LocalHistory history,
+        InSyncSet inSyncSet) {
 
     /** The encodings, by the release that introduced them. Each extends the one before it. */
     public enum Format {
@@ -83,7 +84,8 @@ public record StoredNetwork(
                 initialPolicy,
                 isNew,
                 isNew,
-                LocalHistory.EMPTY);
+                LocalHistory.EMPTY,
+                InSyncSet.NONE);
     }
 
     public NetworkKeys keys() {
@@ -134,7 +136,8 @@ public record StoredNetwork(
                 initialPolicy,
                 isEnabled,
                 isUpgraded,
-                history);
+                history,
+                inSyncSet);
     }
 
     public StoredNetwork withUpgraded(boolean areHostsUpgraded) {
@@ -148,7 +151,8 @@ public record StoredNetwork(
                 initialPolicy,
                 isInitiallySealing,
                 areHostsUpgraded,
-                history);
+                history,
+                inSyncSet);
     }
 
     public StoredNetwork withSecrets(NetworkSecrets newSecrets, @Nullable NetworkSecrets newPendingSecrets) {
@@ -164,7 +168,8 @@ public record StoredNetwork(
                 isUpgraded,
                 Arrays.equals(keys().getSigningKey(), newSecrets.keys().getSigningKey())
                         ? history
-                        : history.withRetiredKeys(keys()));
+                        : history.withRetiredKeys(keys()),
+                inSyncSet);
     }
 
     public StoredNetwork withCommitments(List<StoredCommitment> newCommitments) {
@@ -184,7 +189,8 @@ public record StoredNetwork(
                 initialPolicy,
                 isInitiallySealing,
                 isUpgraded,
-                extended);
+                extended,
+                inSyncSet);
     }
 
     public StoredNetwork withPendingFence(int fence) {
@@ -198,7 +204,8 @@ public record StoredNetwork(
                 initialPolicy,
                 isInitiallySealing,
                 isUpgraded,
-                history);
+                history,
+                inSyncSet);
     }
 
     public StoredNetwork withCustomerEdits(CustomerEdits edits) {
@@ -212,7 +219,23 @@ public record StoredNetwork(
                 initialPolicy,
                 isInitiallySealing,
                 isUpgraded,
-                history);
+                history,
+                inSyncSet);
+    }
+
+    public StoredNetwork withInSyncSet(InSyncSet set) {
+        return new StoredNetwork(
+                asn,
+                secrets,
+                pendingSecrets,
+                commitments,
+                pendingFence,
+                customerEdits,
+                initialPolicy,
+                isInitiallySealing,
+                isUpgraded,
+                history,
+                set);
     }
 
     public StoredNetwork withMissedSequence(long sequence) {
@@ -226,7 +249,8 @@ public record StoredNetwork(
                 initialPolicy,
                 isInitiallySealing,
                 isUpgraded,
-                history.withMissedSequence(sequence));
+                history.withMissedSequence(sequence),
+                inSyncSet);
     }
 
     /** Returns the part that {@code host} may receive: no secrets that omit it from the hosts. Null if that is nothing. */
@@ -262,6 +286,7 @@ public record StoredNetwork(
             }
             commitments.forEach(row -> Binary.writeBytes(output, row.metadata().baseSeed()));
             history.writeTo(output);
+            inSyncSet.writeTo(output);
         }
     }
 
@@ -277,6 +302,7 @@ public record StoredNetwork(
         boolean isInitiallySealing = !isLegacy && input.readBoolean();
         int flags = isLegacy ? 0 : input.readByte();
         LocalHistory history = LocalHistory.EMPTY;
+        InSyncSet inSyncSet = InSyncSet.NONE;
         if ((flags & EXTENSION_FLAG) != 0) {
             secrets = secrets.readRequestIds(input);
             pending = pending == null ? null : pending.readRequestIds(input);
@@ -284,6 +310,7 @@ public record StoredNetwork(
                     .map(row -> row.withBaseSeed(Binary.readBytes(input)))
                     .toList();
             history = LocalHistory.readFrom(input);
+            inSyncSet = InSyncSet.readFrom(input);
         }
         return new StoredNetwork(
                 asn,
@@ -295,6 +322,7 @@ public record StoredNetwork(
                 initialPolicy,
                 isInitiallySealing,
                 (flags & UPGRADED_FLAG) != 0,
-                history);
+                history,
+                inSyncSet);
     }
 }

@@ -1,0 +1,95 @@
+package org.hopproof.prover;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+import org.hopproof.log.client.LogView;
+import org.hopproof.net.Fingerprint;
+import org.hopproof.prover.replication.FormerHosts;
+import org.hopproof.prover.store.InSyncSet;
+import org.hopproof.prover.store.StoredNetwork;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Merges the copies of a network's other hosts into a host that is out of sync or is moving the network. No host
+ * acknowledges a change after it has lost the fence, so a search that follows the takeover finds all of them.
+ */
+final class CustomerSearch {
+    private static final long RETRY_DELAY_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+    enum Result {
+        /** No search has finished under the log's fence. */
+        WAITING,
+        /** The copy of a host that was in sync is merged. */
+        FOUND,
+        NOT_FOUND
+    }
+
+    private final Prover prover;
+    private final FormerHosts formerHosts;
+    private int fence = -1;
+    private List<CompletableFuture<Boolean>> replies = List.of();
+    private boolean isRunning;
+    private long endNanos;
+    private Result result = Result.WAITING;
+    private @Nullable LogView startView;
+    private @Nullable LogView foundView;
+
+    CustomerSearch(Prover prover, FormerHosts formerHosts) {
+        this.prover = prover;
+        this.formerHosts = formerHosts;
+    }
+
+    /** Returns the result of the latest search under the log's fence, and starts another if that is not recent. */
+    Result pollResult(LoggedNetwork logged, Round round) {
+        if (fence != logged.getFence()) {
+            fence = logged.getFence();
+            result = Result.WAITING;
+            startSearch(round);
+        } else if (!isRunning && round.nowNanos() - endNanos >= RETRY_DELAY_NANOS) {
+            startSearch(round);
+        }
+        if (isRunning && replies.stream().allMatch(CompletableFuture::isDone)) {
+            isRunning = false;
+            endNanos = round.nowNanos();
+            result = replies.stream().anyMatch(CompletableFuture::join) ? Result.FOUND : Result.NOT_FOUND;
+            foundView = result == Result.FOUND ? startView : foundView;
+        }
+        return result;
+    }
+
+    /** Returns the latest view before whose sync all acknowledged changes are merged, or null. */
+    @Nullable
+    LogView getFoundView() {
+        return foundView;
+    }
+
+    private void startSearch(Round round) {
+        StoredNetwork network = prover.getNetwork();
+        isRunning = true;
+        startView = round.view();
+        replies = Stream.concat(
+                        prover.getPartners().stream()
+                                .map(partner -> mergeReply(
+                                        partner.getHost().fingerprint(), partner.fetchCopy(network.asn()), round)),
+                        formerHosts.listHosts(network).stream()
+                                .map(host -> mergeReply(
+                                        host.fingerprint(), formerHosts.fetchCopy(host, network.asn()), round)))
+                .toList();
+        replies.forEach(reply -> reply.thenRun(round.wakeUp()));
+    }
+
+    /** Completes with whether {@code sender} was in sync. */
+    private CompletableFuture<Boolean> mergeReply(
+            Fingerprint sender, CompletableFuture<StoredNetwork> reply, Round round) {
+        int minFence = prover.getNetwork().inSyncSet().minFence();
+        return reply.thenCompose(copy -> {
+                    InSyncSet set = copy.inSyncSet();
+                    boolean isInSync =
+                            set.hosts().isEmpty() || (set.hosts().contains(sender) && set.fence() >= minFence);
+                    return prover.mergeFetchedCopy(sender, copy, round).thenApply(merged -> isInSync);
+                })
+                .exceptionally(failure -> false);
+    }
+}

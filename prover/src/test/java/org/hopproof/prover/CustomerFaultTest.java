@@ -1,0 +1,204 @@
+package org.hopproof.prover;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.hopproof.net.Polling.waitUntil;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.hopproof.core.policy.Policy;
+import org.hopproof.core.policy.Relation;
+import org.hopproof.prover.ProverFixture.TestHost;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/**
+ * Changes customers at three hosts under random partitions, crashes, old disks and takeovers. Each change names an ASN
+ * whose earlier changes are all resolved, so every list shows which changes it includes.
+ */
+class CustomerFaultTest extends StandbyTestBase {
+    private static final int ROUND_COUNT = 12;
+
+    /** Whether each ASN is a customer, as acknowledged, or as the first acknowledgement after a failure has left it. */
+    private final Map<Integer, Boolean> resolved = new HashMap<>();
+
+    private final List<Integer> unresolved = new ArrayList<>();
+    private final Map<TestHost, Path> oldDisks = new HashMap<>();
+    private List<TestHost> hosts;
+    private Random random;
+    private int nextAsn = 100;
+    private int acknowledgedCount;
+
+    static IntStream listSeeds() {
+        return IntStream.rangeClosed(1, Integer.getInteger("hopproof.seedCount", 3));
+    }
+
+    @ParameterizedTest
+    @MethodSource("listSeeds")
+    void keepsAcknowledgedChangesVoidsFailedOnesAndLogsNeither(int seed) throws Exception {
+        random = new Random(seed);
+        hosts = List.of(first, second, addStandby());
+        for (TestHost host : hosts) {
+            oldDisks.put(host, copyDisk(host));
+        }
+        for (int round = 0; round < ROUND_COUNT; round++) {
+            injectFault();
+            for (int step = 0; step < 3; step++) {
+                runOperation(selectHost());
+            }
+            checkDecidingHosts();
+            if (random.nextBoolean()) {
+                repairAll();
+            }
+        }
+        repairAll();
+        assertThat(acknowledgedCount).isPositive();
+    }
+
+    private TestHost selectHost() {
+        return hosts.get(random.nextInt(hosts.size()));
+    }
+
+    private void injectFault() throws IOException {
+        TestHost host = selectHost();
+        switch (random.nextInt(5)) {
+            case 0 -> isolateHost(host);
+            case 1 -> setPartitioned(true);
+            case 2 -> host.stop();
+            case 3 -> {
+                host.stop();
+                host.start();
+            }
+            default -> {
+                // No protocol can recover a change that only the replaced disk had.
+                repairAll();
+                restartOn(host, oldDisks.get(host));
+                repairAll();
+            }
+        }
+    }
+
+    private void runOperation(TestHost host) throws Exception {
+        int kind = random.nextInt(6);
+        int crashMillis = random.nextInt(4) == 0 ? random.nextInt(25) : -1;
+        boolean isRemoval = random.nextInt(3) == 0;
+        if (host.group == null) {
+            return;
+        }
+        int asn = nextAsn++;
+        Prover prover = host.getProver(1);
+        if (kind == 0) {
+            runChange(host, crashMillis, () -> prover.getBudget().setBlocked(asn, true));
+        } else if (kind == 1) {
+            runChange(
+                    host,
+                    crashMillis,
+                    () -> prover.updatePolicy(
+                            policy -> new Policy(1, policy.providers(), new int[] {asn}, policy.customers())));
+        } else {
+            int customer = resolved.entrySet().stream()
+                    .filter(entry -> isRemoval && entry.getValue())
+                    .mapToInt(Map.Entry::getKey)
+                    .min()
+                    .orElse(asn);
+            changeCustomer(host, customer, customer == asn, crashMillis);
+        }
+    }
+
+    private void changeCustomer(TestHost host, int customer, boolean isAdded, int crashMillis) throws Exception {
+        resolved.remove(customer);
+        unresolved.add(customer);
+        int epoch = fixture.getLoggedEpoch(1);
+        boolean hasPendingTree = hosts.stream()
+                .filter(other -> other.group != null)
+                .anyMatch(other -> getLogged().findPendingRow(other.getProver(1).getNetwork()) != null);
+        hasPendingTree |= fixture.getLoggedEpoch(1) != epoch;
+        boolean isAcknowledged = runChange(
+                host,
+                crashMillis,
+                () -> host.getProver(1)
+                        .updatePolicy(
+                                policy -> new Policy(
+                                        1,
+                                        policy.providers(),
+                                        policy.peers(),
+                                        IntStream.concat(
+                                                        IntStream.of(policy.customers())
+                                                                .filter(asn -> asn != customer),
+                                                        isAdded ? IntStream.of(customer) : IntStream.empty())
+                                                .toArray()),
+                                new int[] {customer}));
+        if (isAcknowledged) {
+            acknowledgedCount++;
+            unresolved.remove((Integer) customer);
+            resolved.put(customer, isAdded);
+        }
+        if (!hasPendingTree) {
+            assertThat(fixture.getLoggedEpoch(1))
+                    .as("the epoch after a change of customers")
+                    .isEqualTo(epoch);
+        }
+    }
+
+    /** Returns whether the change is acknowledged. Unless {@code crashMillis} is -1, the host stops after that time. */
+    private boolean runChange(TestHost host, int crashMillis, Supplier<CompletableFuture<?>> change) throws Exception {
+        Prover prover = host.getProver(1);
+        CompletableFuture<?> result = change.get();
+        if (crashMillis >= 0) {
+            Thread.sleep(crashMillis);
+            host.stop();
+        }
+        boolean isAcknowledged =
+                result.handle((value, failure) -> failure == null).join();
+        CommittedPolicy current = prover.findCurrent();
+        if (isAcknowledged
+                && host.group != null
+                && current != null
+                && prover.getInSyncStatus().isInSync()) {
+            unresolved.forEach(asn -> resolved.put(asn, isCustomer(current.policy(), asn)));
+            unresolved.clear();
+        }
+        return isAcknowledged;
+    }
+
+    private static boolean isCustomer(Policy policy, int asn) {
+        return policy.getRelation(asn) == Relation.CUSTOMER;
+    }
+
+    private void checkDecidingHosts() {
+        fixture.advanceClock(Duration.ofSeconds(30));
+        for (TestHost host : hosts) {
+            Policy policy = host.group == null ? null : findDecidingPolicy(host);
+            if (policy != null) {
+                resolved.forEach((asn, isExpected) -> assertThat(isCustomer(policy, asn))
+                        .as("whether AS%d is a customer at host %d", asn, hosts.indexOf(host))
+                        .isEqualTo(isExpected));
+            }
+        }
+    }
+
+    /** Every host must decide routes again without an operator. */
+    private void repairAll() throws IOException {
+        isolateHost(null);
+        setPartitioned(false);
+        for (TestHost host : hosts) {
+            if (host.group == null) {
+                host.start();
+            }
+        }
+        waitUntil(() -> hosts.stream()
+                .allMatch(host -> findDecidingPolicy(host) != null
+                        && host.getProver(1).getInSyncStatus().isInSync()
+                        && host.getProver(1).hasAllCopies()
+                        && host.getProver(1).hasMergedAllPartners()));
+        checkDecidingHosts();
+    }
+}
