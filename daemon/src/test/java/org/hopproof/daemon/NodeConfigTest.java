@@ -35,6 +35,21 @@ class NodeConfigTest {
     }
 
     @Test
+    void rejectsAnEmptyValueInPlaceOfItsDefault() {
+        for (String key : new String[] {"threads", "budget", "budget.guess_limit", "budget.disclosure_limit", "bmp"}) {
+            for (String value : new String[] {"", " "}) {
+                assertThatThrownBy(() -> loadText(key + " = '" + value + "'"), "%s = '%s'", key, value)
+                        .hasMessageContaining(key.replace(".", ": ") + ": ");
+            }
+        }
+    }
+
+    @Test
+    void readsAQuotedNumber() throws IOException {
+        assertThat(loadText("budget.guess_limit = '0'").budget.guessLimit()).isZero();
+    }
+
+    @Test
     void keepsEveryValueThroughSaveAndLoad() throws IOException {
         NodeConfig config = loadText("""
                 threads = 3

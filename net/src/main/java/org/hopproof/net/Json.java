@@ -11,11 +11,15 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.MapperFeature;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
+import com.fasterxml.jackson.databind.cfg.CoercionAction;
+import com.fasterxml.jackson.databind.cfg.CoercionInputShape;
+import com.fasterxml.jackson.databind.cfg.MutableCoercionConfig;
 import com.fasterxml.jackson.databind.exc.MismatchedInputException;
 import com.fasterxml.jackson.databind.exc.UnrecognizedPropertyException;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.fasterxml.jackson.databind.type.LogicalType;
 import com.fasterxml.jackson.dataformat.toml.TomlMapper;
 import com.fasterxml.jackson.dataformat.toml.TomlStreamReadException;
 import java.io.IOException;
@@ -31,11 +35,17 @@ import org.hopproof.core.BadInputException;
 /** The shared mappers. Records map to snake_case fields; configuration files are TOML. */
 public final class Json {
     public static final ObjectMapper MAPPER = JsonMapper.builder()
+            .withCoercionConfig(LogicalType.Integer, Json::refuseEmptyString)
+            .withCoercionConfig(LogicalType.Float, Json::refuseEmptyString)
+            .withCoercionConfig(LogicalType.Boolean, Json::refuseEmptyString)
             .disable(DeserializationFeature.ACCEPT_FLOAT_AS_INT)
             .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
             .build();
 
     public static final ObjectMapper TOML = TomlMapper.builder()
+            .withCoercionConfig(LogicalType.Integer, Json::refuseEmptyString)
+            .withCoercionConfig(LogicalType.Float, Json::refuseEmptyString)
+            .withCoercionConfig(LogicalType.Boolean, Json::refuseEmptyString)
             .disable(DeserializationFeature.ACCEPT_FLOAT_AS_INT)
             .enable(MapperFeature.ACCEPT_CASE_INSENSITIVE_ENUMS)
             .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
@@ -53,6 +63,11 @@ public final class Json {
     private static final Set<Class<?>> INTEGER_TYPES = Set.of(int.class, Integer.class, long.class, Long.class);
 
     private Json() {}
+
+    /** Jackson would read an empty string as a null number or boolean, which selects the setting's default. */
+    private static void refuseEmptyString(MutableCoercionConfig config) {
+        config.setCoercion(CoercionInputShape.EmptyString, CoercionAction.Fail).setAcceptBlankAsEmpty(true);
+    }
 
     /** Reads {@code file} with {@code mapper}; a syntax or mapping error becomes a {@link BadInputException}. */
     public static <T> T readFile(ObjectMapper mapper, Path file, Class<T> type) throws IOException {
@@ -108,6 +123,9 @@ public final class Json {
             return "expected an integer, without a decimal point, separator or unit";
         }
         String message = String.valueOf(error.getOriginalMessage());
+        if (message.startsWith("Cannot coerce empty String")) {
+            return "the value is empty";
+        }
         if (!(error instanceof JsonParseException syntax)
                 || syntax.getProcessor() == null
                 || error instanceof TomlStreamReadException
