@@ -19,7 +19,6 @@ import com.fasterxml.jackson.databind.exc.UnrecognizedPropertyException;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import com.fasterxml.jackson.databind.type.LogicalType;
 import com.fasterxml.jackson.dataformat.toml.TomlMapper;
 import com.fasterxml.jackson.dataformat.toml.TomlStreamReadException;
 import java.io.IOException;
@@ -35,17 +34,13 @@ import org.hopproof.core.BadInputException;
 /** The shared mappers. Records map to snake_case fields; configuration files are TOML. */
 public final class Json {
     public static final ObjectMapper MAPPER = JsonMapper.builder()
-            .withCoercionConfig(LogicalType.Integer, Json::refuseEmptyString)
-            .withCoercionConfig(LogicalType.Float, Json::refuseEmptyString)
-            .withCoercionConfig(LogicalType.Boolean, Json::refuseEmptyString)
+            .withCoercionConfigDefaults(Json::refuseEmptyString)
             .disable(DeserializationFeature.ACCEPT_FLOAT_AS_INT)
             .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
             .build();
 
     public static final ObjectMapper TOML = TomlMapper.builder()
-            .withCoercionConfig(LogicalType.Integer, Json::refuseEmptyString)
-            .withCoercionConfig(LogicalType.Float, Json::refuseEmptyString)
-            .withCoercionConfig(LogicalType.Boolean, Json::refuseEmptyString)
+            .withCoercionConfigDefaults(Json::refuseEmptyString)
             .disable(DeserializationFeature.ACCEPT_FLOAT_AS_INT)
             .enable(MapperFeature.ACCEPT_CASE_INSENSITIVE_ENUMS)
             .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
@@ -64,7 +59,7 @@ public final class Json {
 
     private Json() {}
 
-    /** Jackson would read an empty string as a null number or boolean, which selects the setting's default. */
+    /** Jackson would read an empty string as null, which selects the setting's default. */
     private static void refuseEmptyString(MutableCoercionConfig config) {
         config.setCoercion(CoercionInputShape.EmptyString, CoercionAction.Fail).setAcceptBlankAsEmpty(true);
     }
