@@ -187,11 +187,17 @@ record CommitmentPlanner(Prover prover) {
                         || (coversOverlap(bundle) && !prover.getBudget().isInOverlap()));
     }
 
+    /** A time that is twice as far away as any plan sets it comes from a clock that was ahead. */
+    private static boolean isRefreshDue(BundleSpec bundle, Round round) {
+        long remainingMillis = bundle.refreshMillis() - round.wallMillis();
+        return bundle.isSealed() && (remainingMillis <= 0 || remainingMillis > 2 * MAX_REFRESH_MILLIS);
+    }
+
     /** Returns whether the committer must replace the commitment before it does anything else. */
     boolean needsNewEpoch(CommitmentMetadata metadata, Round round) {
         return isBundleRevoked(metadata)
                 || metadata.bundle().isSealed() != shouldSeal(metadata)
-                || round.wallMillis() >= metadata.bundle().refreshMillis()
+                || isRefreshDue(metadata.bundle(), round)
                 || (metadata.providerClaim() == ProviderClaim.ACTIVE
                         && !prover.getNetwork().isUpgraded());
     }

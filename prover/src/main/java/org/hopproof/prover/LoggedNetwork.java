@@ -8,6 +8,7 @@ import java.util.stream.Stream;
 import org.hopproof.log.directory.Directory;
 import org.hopproof.log.directory.NetworkKeys;
 import org.hopproof.net.Fingerprint;
+import org.hopproof.prover.store.CustomerEdits;
 import org.hopproof.prover.store.InSyncSet;
 import org.hopproof.prover.store.NetworkSecrets;
 import org.hopproof.prover.store.StoredCommitment;
@@ -116,8 +117,10 @@ record LoggedNetwork(Directory directory, int index) {
         }
         // A forced recovery has restored a removed committer, or one of version 0.3.0 has bound itself after a second
         // admission. That version leaves the sequence number at 0, so it is not replaced once it has a commitment.
-        return isAhead(secrets)
-                && (getSequence() != 0 || getRoot().length == 0 || getAdmissionRevision() == 1)
+        boolean hasLaterSecrets =
+                isAhead(secrets) && (getSequence() != 0 || getRoot().length == 0 || getAdmissionRevision() == 1);
+        boolean hasLaterEpoch = getLastEpoch() > 0 && findLostRow(network) != null;
+        return (hasLaterSecrets || hasLaterEpoch)
                 && (isListed || secrets.hosts().isEmpty());
     }
 
@@ -210,7 +213,7 @@ record LoggedNetwork(Directory directory, int index) {
         boolean hasFencedRow = network.pendingFence() != StoredNetwork.VOID_FENCE
                 && network.pendingFence() < getFence()
                 && network.commitments().stream().anyMatch(row -> row.epoch() > getLastEpoch());
-        return hasFencedRow && findCurrentRow(network) != null
+        return hasFencedRow && findCurrentRow(network) != null && findLostRow(network) == null
                 ? replacePending(promoteSecrets(network), null, null)
                 : network;
     }
@@ -222,9 +225,10 @@ record LoggedNetwork(Directory directory, int index) {
         StoredCommitment last = rows.isEmpty() ? null : rows.get(rows.size() - 1);
         return last != null
                         && last.epoch() > getLastEpoch()
-                        && (getLastEpoch() == 0 || network.history().hasRoot(getRoot()))
                         && findPendingRow(network) == null
-                        && findCurrentRow(network) == null
+                        && (findCurrentRow(network) != null
+                                ? network.history().isLoggedRoot(last.root())
+                                : getLastEpoch() == 0 || network.history().hasRoot(getRoot()))
                 ? last
                 : null;
     }
@@ -241,10 +245,16 @@ record LoggedNetwork(Directory directory, int index) {
     /** Puts the customer edits of the commitment that the log holds into effect. */
     StoredNetwork promoteCustomers(StoredNetwork network) {
         StoredCommitment row = findCurrentRow(network);
-        return row == null
-                ? network
-                : network.withCustomerEdits(
-                        network.customerEdits().merge(row.metadata().customerEdits()));
+        if (row == null || row.metadata().customerEdits().equals(CustomerEdits.NONE)) {
+            return network;
+        }
+        // The edits cannot be taken back, so a commitment that a forced recovery loses must be repeated.
+        boolean isSetBack = network.commitments().stream()
+                .anyMatch(later ->
+                        later.epoch() > row.epoch() && network.history().isLoggedRoot(later.root()));
+        return network.withCustomerEdits(
+                        network.customerEdits().merge(row.metadata().customerEdits()))
+                .withHistory(isSetBack ? network.history() : network.history().withLoggedRoot(row.root()));
     }
 
     /** Returns {@code network} with the given pending change in place of any other, under the current fence. */
@@ -288,9 +298,10 @@ record LoggedNetwork(Directory directory, int index) {
                 ? merged.withSecrets(mergeHistory(secrets, merged.secrets()), null)
                 : merged.withSecrets(mergeHistory(merged.secrets(), secrets), merged.pendingSecrets());
         StoredCommitment current = findCurrentRow(remote);
-        if (current != null && !hasCurrentTree) {
+        if (current != null && !hasCurrentTree && findLostRow(merged) == null) {
             merged = replaceCurrent(merged, current);
         }
+        merged = mergeLostRow(merged, remote);
         if (!isCommitter && hasPendingChange(remote) && !hasSamePending(merged, remote)) {
             merged = replacePending(merged, findPendingRow(remote), findPendingSecrets(remote));
         }
@@ -299,6 +310,17 @@ record LoggedNetwork(Directory directory, int index) {
                         local.isUpgraded() || remote.isUpgraded()
                                 ? merged.customerEdits().merge(remote.customerEdits())
                                 : merged.customerEdits().mergeLegacy(remote.customerEdits()));
+    }
+
+    /** Adopts the lost commitment of {@code remote} if that follows all of {@code local}, since its customers are merged. */
+    private StoredNetwork mergeLostRow(StoredNetwork local, StoredNetwork remote) {
+        StoredCommitment lost = findLostRow(remote);
+        StoredCommitment own = findLostRow(local);
+        if (lost == null || hasPendingChange(local) || (own != null && own.epoch() >= lost.epoch())) {
+            return local;
+        }
+        StoredNetwork merged = replacePending(local, lost, null).withPendingFence(StoredNetwork.VOID_FENCE);
+        return merged.withHistory(merged.history().withRoot(getRoot()).withLoggedRoot(lost.root()));
     }
 
     private boolean isNewer(NetworkSecrets secrets, StoredNetwork local) {

@@ -3,6 +3,7 @@ package org.hopproof.prover;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import org.hopproof.core.BadInputException;
 import org.hopproof.core.path.Asn;
@@ -299,6 +300,10 @@ final class NetworkState {
             return selectMove(logged, round);
         }
         prover.publish(ProverStatus.of(State.STARTING, 0), null, List.of());
+        if (committer != null && secrets.findHostPosition(committer) < 0) {
+            // The committer was removed, and so may the hosts be that fill the other slots.
+            return Step.MOVE_NETWORK;
+        }
         return logged.hasEmptySlot() ? Step.ADD_HOST : Step.NONE;
     }
 
@@ -339,7 +344,8 @@ final class NetworkState {
         boolean isCommitter = isCommitter(logged, round);
         rotationTimer.observeKeys(network.secrets().nextKeys() == keys ? keys : null, logged.getLastEpoch(), round);
         boolean isPending = logged.hasPendingChange(network);
-        pendingSinceNanos = isPending ? Objects.requireNonNullElse(pendingSinceNanos, round.nowNanos()) : null;
+        pendingSinceNanos =
+                isPending ? Objects.requireNonNullElse(pendingSinceNanos, requests.getWaitStartNanos(round)) : null;
         if (isPendingUnknownToCommitter && !isPending) {
             // The log may have accepted an append that the committer sent before it lost its disk.
             isPendingUnknownToCommitter = false;
@@ -379,11 +385,15 @@ final class NetworkState {
         }
         if (repairSinceNanos != null) {
             if (isCommitter) {
-                return repair;
+                // Another host may have a later commitment among those that the log has lost.
+                return logged.findLostRow(network) != null
+                                && prover.isWaitingForMerges(round.nowNanos() - repairSinceNanos)
+                        ? Step.WAIT
+                        : repair;
             }
             return prover.isWaitingForCommitter(round.nowNanos() - repairSinceNanos) ? Step.WAIT : Step.TAKE_OVER;
         }
-        if (needsNewEpoch || (isCommitter && !isOutdated && logged.findLostRow(network) != null)) {
+        if (needsNewEpoch) {
             return Step.COMMIT_POLICY;
         }
         SecretsRequest.Queued queued = storeRequests.findNext(logged);
@@ -414,7 +424,7 @@ final class NetworkState {
         return storeRequests.isEmpty() ? step : Step.WAIT;
     }
 
-    /** Returns the committer's step that brings the log in line with the current secrets. It precedes every change. */
+    /** Returns the committer's step that brings the log in line with the store. It precedes every change. */
     private Step selectRepair(LoggedNetwork logged, boolean isBundleRevoked) {
         NetworkSecrets secrets = prover.getNetwork().secrets();
         if (logged.isAhead(secrets)) {
@@ -423,7 +433,7 @@ final class NetworkState {
         if (!logged.listRemovedStandbys(secrets).isEmpty()) {
             return Step.REMOVE_STANDBY;
         }
-        return isBundleRevoked ? Step.COMMIT_POLICY : Step.NONE;
+        return isBundleRevoked || logged.findLostRow(prover.getNetwork()) != null ? Step.COMMIT_POLICY : Step.NONE;
     }
 
     private Step selectQueuedStep(SecretsRequest.Kind kind, LoggedNetwork logged, Round round, NetworkKeys keys) {
@@ -503,7 +513,14 @@ final class NetworkState {
             case CONFIRM_CUSTOMERS ->
                 prepareConfirmed(prover.getNetwork().inSyncSet().pendingEdits(), logged.getLastEpoch(), null);
             case APPLY_QUEUED_REQUEST -> prepareSecrets(storeRequests.applyNext(logged), logged, null);
-            case DROP_HOSTS -> prepareSecrets(secrets.withHosts(List.of()), logged, null);
+            // The log shows the move already, and a new sequence number would outdate the backup that was moved.
+            case DROP_HOSTS ->
+                new Change(
+                        this,
+                        prover.getNetwork().withSecrets(secrets.withHosts(List.of()), null),
+                        logged.getLastEpoch(),
+                        null,
+                        null);
             case FINISH_ROTATION ->
                 prepareSecrets(secrets.withKeys(Objects.requireNonNull(secrets.nextKeys()), null), logged, null);
             default -> null;
@@ -513,13 +530,11 @@ final class NetworkState {
     /** Plans the latest policy again, or the initial one if the network has no commitment. */
     private Plan planRecommit(LoggedNetwork logged, Round round) {
         StoredNetwork network = prover.getNetwork();
-        StoredCommitment current = logged.findCurrentRow(network);
-        StoredCommitment row = current != null ? current : logged.findLostRow(network);
-        return row == null
-                ? planner.planChange(
-                        planner.inheritMetadata(logged), Objects.requireNonNull(network.initialPolicy()), logged, round)
-                : planner.planRecommit(
-                        row, logged.getLastEpoch() + 1, round.directory().getSize(), round);
+        int leafCount = round.directory().getSize();
+        StoredCommitment row = Optional.ofNullable(logged.findLostRow(network))
+                .or(() -> Optional.ofNullable(logged.findCurrentRow(network)))
+                .orElseGet(() -> network.createInitialRow(leafCount));
+        return planner.planRecommit(row, logged.getLastEpoch() + 1, leafCount, round);
     }
 
     private @Nullable Change prepareRequest(LoggedNetwork logged, Round round) {

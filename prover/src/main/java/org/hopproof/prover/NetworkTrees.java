@@ -1,5 +1,6 @@
 package org.hopproof.prover;
 
+import java.util.List;
 import org.hopproof.core.commitment.Leaves;
 import org.hopproof.core.policy.Policy;
 import org.hopproof.log.directory.NetworkKeys;
@@ -63,7 +64,11 @@ final class NetworkTrees {
             return null;
         }
         int leafCount = logged.directory().getLeafCount(logged.index());
-        return network.commitments().stream()
+        // If a provider was not listed at the first epoch, as none is under leaf count 0, the claim is suspended since.
+        List<StoredCommitment> rows = network.commitments().isEmpty() && network.initialPolicy() != null
+                ? List.of(network.createInitialRow(leafCount), network.createInitialRow(0))
+                : network.commitments();
+        return rows.stream()
                 .filter(row -> row.epoch() < logged.getLastEpoch())
                 .map(row -> buildTree(planner.planRecommit(row, logged.getLastEpoch(), leafCount, round), round, keys))
                 .filter(tree -> tree.hasRoot(logged.getRoot()))
@@ -123,6 +128,11 @@ final class NetworkTrees {
                     .findPreviousTokenKey(tree.getMetadata().bundle()));
         }
         CommittedPolicy current = epochs.getCurrent();
+        if (logged.findLostRow(prover.getNetwork()) != null) {
+            // The stored customers belong to the lost commitment, which the committer is about to repeat.
+            prover.publish(ProverStatus.of(State.STARTING, 0), null, List.of());
+            return;
+        }
         if (current == null) {
             prover.publish(ProverStatus.of(describeMissingTree(logged), 0), null, epochs.getAll());
             return;

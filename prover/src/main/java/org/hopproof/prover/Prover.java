@@ -439,6 +439,13 @@ public final class Prover {
                 .allMatch(partner -> mergedHosts.contains(partner.getHost().fingerprint()));
     }
 
+    /** Returns whether a wait that began {@code elapsedNanos} ago for the first copy from each other host goes on. */
+    boolean isWaitingForMerges(long elapsedNanos) {
+        return partners.stream()
+                .anyMatch(partner ->
+                        !mergedHosts.contains(partner.getHost().fingerprint()) && partner.isAwaited(elapsedNanos));
+    }
+
     boolean hasPartners() {
         return !partners.isEmpty();
     }

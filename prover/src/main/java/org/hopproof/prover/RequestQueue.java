@@ -65,6 +65,11 @@ final class RequestQueue {
         return waiting.peekFirst();
     }
 
+    /** Returns when the wait for the other hosts began. The epoch that follows a change of secrets does not repeat it. */
+    long getWaitStartNanos(Round round) {
+        return active == null ? round.nowNanos() : active.startNanos();
+    }
+
     boolean isEmpty() {
         return peek() == null;
     }

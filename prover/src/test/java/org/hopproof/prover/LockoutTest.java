@@ -7,8 +7,15 @@ import static org.hopproof.prover.ProverFixture.withProviders;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
+import org.hopproof.log.directory.Commands;
+import org.hopproof.log.directory.Directory;
+import org.hopproof.net.Fingerprint;
+import org.hopproof.net.Identity;
 import org.hopproof.prover.store.SecretsRequest;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Losses after which a host must still start, or take its network. */
 class LockoutTest extends StandbyTestBase {
@@ -27,12 +34,24 @@ class LockoutTest extends StandbyTestBase {
         assertThat(second.getProver(1).setPolicy(withProviders(1, 4)).join()).isEqualTo(3);
     }
 
-    @Test
-    void hostReplacesARemovedCommitterThatAForcedRecoveryHasRestored() throws IOException {
+    @ParameterizedTest
+    @ValueSource(ints = {1, Directory.SLOT_COUNT})
+    void hostReplacesARemovedCommitterThatAForcedRecoveryHasRestored(int hostCount) throws IOException {
         submitRequest(second, SecretsRequest.removeHost(first.fingerprint));
         first.stop();
         second.stop();
         fixture.log.rollBack(logWithoutStandby);
+        for (int count = 1; count < hostCount; count++) {
+            Fingerprint removed = Identity.generate().getFingerprint();
+            fixture.log
+                    .appendAll(List.of(Commands.addHost(
+                            fixture.log.getDirectory(),
+                            1,
+                            fixture.networks.get(1).keys(),
+                            removed,
+                            null)))
+                    .join();
+        }
         second.start();
 
         assertThat(second.getProver(1).setPolicy(withProviders(1, 3))).succeedsWithin(Duration.ofMinutes(1));

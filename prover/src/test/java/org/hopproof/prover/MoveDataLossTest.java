@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.hopproof.core.policy.Policy;
+import org.hopproof.log.directory.Directory;
 import org.hopproof.net.FileTrees;
 import org.hopproof.prover.ProverFixture.TestHost;
 import org.hopproof.prover.replication.MoveFile;
@@ -48,6 +49,39 @@ class MoveDataLossTest extends StandbyTestBase {
         first.start();
         waitUntilMoved(withCustomers(9));
         assertThat(fixture.getLoggedEpoch(1)).isEqualTo(1);
+    }
+
+    @Test
+    void moveDoesNotOutdateItsBackup() throws IOException {
+        byte[] backup = moved.readStoreFile();
+        moved.start();
+        waitUntilMoved(withCustomers());
+        waitUntil(() -> moved.getProver(1).getHosts().isEmpty());
+        moved.restartFrom(backup);
+
+        assertThat(moved.getProver(1).authenticate(fixture.networks.get(1).operatorCredential()))
+                .isNotNull();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void moveThatAForcedRecoveryLosesIsRepeated(boolean hasLaterEpoch) throws IOException {
+        Directory recovered = fixture.log.getDirectory();
+        moved.start();
+        waitUntilMoved(withCustomers());
+        Policy policy = hasLaterEpoch ? ProverFixture.withProviders(1, 3) : withCustomers(7);
+        moved.getProver(1).setPolicy(policy).join();
+        try (NodeStore store = NodeStore.open(moved.dataDirectory)) {
+            waitUntil(() -> store.loadMoveRequests().isEmpty());
+            for (TestHost host : List.of(first, second, moved)) {
+                host.stop();
+            }
+            fixture.log.rollBack(recovered);
+            store.setMoveRequested(List.of(1), !hasLaterEpoch);
+        }
+        moved.start();
+
+        waitUntilProves(moved, policy);
     }
 
     @Test

@@ -59,21 +59,25 @@ final class ProverFixture implements AutoCloseable {
     private final EventLoop eventLoop = new DefaultEventLoop();
     private final OpeningVerifier verifier = new OpeningVerifier();
     private final AtomicLong clockOffsetNanos = new AtomicLong();
-    final Clock clock = new Clock() {
-        @Override
-        public long getMonotonicNanos() {
-            return System.nanoTime() + clockOffsetNanos.get();
-        }
-
-        @Override
-        public long getWallMillis() {
-            return System.currentTimeMillis() + wallOffsetMillis;
-        }
-    };
+    final Clock clock = createClock(0);
 
     ProverFixture(Path rootDirectory) {
         this.rootDirectory = rootDirectory;
         log.listAsns(IntStream.rangeClosed(1, 600).toArray());
+    }
+
+    private Clock createClock(long hostOffsetMillis) {
+        return new Clock() {
+            @Override
+            public long getMonotonicNanos() {
+                return System.nanoTime() + clockOffsetNanos.get();
+            }
+
+            @Override
+            public long getWallMillis() {
+                return System.currentTimeMillis() + wallOffsetMillis + hostOffsetMillis;
+            }
+        };
     }
 
     static int[] asns(int... asns) {
@@ -161,6 +165,10 @@ final class ProverFixture implements AutoCloseable {
         volatile Function<List<Command>, CompletableFuture<List<Outcome>>> fenceAppender = log::append;
         volatile LongFunction<CompletableFuture<List<Block>>> blockReader = log::readBlocks;
         volatile IOException syncFailure;
+
+        /** The difference from the fixture's wall clock, from the next start on. */
+        long wallOffsetMillis;
+
         BudgetSettings budgetSettings = BudgetSettings.DEFAULT;
         Replicator.Settings replication;
         volatile ProverGroup group;
@@ -177,8 +185,9 @@ final class ProverFixture implements AutoCloseable {
 
         /** Completes when the host is ready. */
         CompletableFuture<Void> startAsync() throws IOException {
-            mirror = LogMirror.start(this, clock);
-            group = ProverGroup.start(dataDirectory, fingerprint, budgetSettings, mirror, clock);
+            Clock hostClock = createClock(wallOffsetMillis);
+            mirror = LogMirror.start(this, hostClock);
+            group = ProverGroup.start(dataDirectory, fingerprint, budgetSettings, mirror, hostClock);
             if (replication != null) {
                 group.startReplication(replication);
             }

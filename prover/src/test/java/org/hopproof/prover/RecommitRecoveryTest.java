@@ -13,6 +13,8 @@ import org.hopproof.prover.ProverFixture.TestHost;
 import org.hopproof.prover.ProverStatus.State;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a copy of the store restores after the node has committed by itself. AS1 seals, and AS900 is not listed at first. */
 class RecommitRecoveryTest extends ProverTestBase {
@@ -64,6 +66,34 @@ class RecommitRecoveryTest extends ProverTestBase {
                     .isTrue();
             assertThat(buildBundle()).isEqualTo(bundle);
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {3, 900})
+    void restoresTheInitialPolicyFromACopyThatPrecedesTheFirstEpoch(int provider) throws IOException {
+        Policy policy = new Policy(7, asns(provider), asns(4), asns(5));
+        TestHost initial = fixture.provisionHost(policy);
+        byte[] backup = initial.readStoreFile();
+        fixture.admitNetworks(7);
+        initial.start();
+        initial.restartFrom(backup);
+        assertThat(initial.getProver(7).getPolicy()).isEqualTo(policy);
+
+        fixture.log.listAsns(900);
+        waitUntil(() -> {
+            fixture.advanceClock(Duration.ofSeconds(1));
+            return fixture.getLoggedEpoch(7) > 1;
+        });
+        initial.restartFrom(backup);
+        assertThat(initial.getProver(7).getPolicy()).isEqualTo(policy);
+    }
+
+    @Test
+    void refreshesACommitmentThatWasMadeUnderAClockFarAhead() {
+        waitForRecommit(() -> fixture.wallOffsetMillis = Duration.ofDays(365).toMillis());
+        waitForRecommit(() -> fixture.wallOffsetMillis = 0);
+        assertThat(host.getProver(1).getCurrent().getMetadata().bundle().refreshMillis())
+                .isLessThanOrEqualTo(System.currentTimeMillis() + CommitmentPlanner.MAX_REFRESH_MILLIS);
     }
 
     @Test

@@ -74,7 +74,7 @@ abstract class StandbyTestBase extends ProverTestBase {
         second = addStandby();
     }
 
-    private void configureReplication(TestHost host) throws IOException {
+    void configureReplication(TestHost host) throws IOException {
         Identity identity = Identity.generate();
         host.fingerprint = identity.getFingerprint();
         hostList.add(new HostRecord(TestAddresses.reserveAddress(), identity.getFingerprint()));
@@ -100,6 +100,10 @@ abstract class StandbyTestBase extends ProverTestBase {
                 null,
                 Path.of(host.dataDirectory + "-" + RejoinFile.FILE_NAME),
                 new SharedSettings(host.dataDirectory, Clock.SYSTEM));
+    }
+
+    HostRecord getRecord(TestHost host) {
+        return new HostRecord(addresses.get(host), host.fingerprint);
     }
 
     TestHost addStandby() throws IOException {

@@ -15,11 +15,13 @@ import org.hopproof.log.directory.NetworkKeys;
  *
  * @param missedSequence the highest security sequence number that the host has seen in the log while its secrets were
  *     outdated, or 0 if they are current
+ * @param loggedRootPrefix the first bytes of the latest root whose customer edits the host has put into effect, or 0
  * @param rootPrefixes the first bytes of each root that the store no longer holds, oldest first
  * @param retiredKeys the keys that rotations have replaced, oldest first. They only sign: their agreement secrets are zeros
  */
-public record LocalHistory(long missedSequence, long[] rootPrefixes, List<NetworkKeys> retiredKeys) {
-    static final LocalHistory EMPTY = new LocalHistory(0, new long[0], List.of());
+public record LocalHistory(
+        long missedSequence, long loggedRootPrefix, long[] rootPrefixes, List<NetworkKeys> retiredKeys) {
+    static final LocalHistory EMPTY = new LocalHistory(0, 0, new long[0], List.of());
 
     private static long getPrefix(byte[] root) {
         return root.length < Long.BYTES ? 0 : ByteBuffer.wrap(root).getLong();
@@ -30,32 +32,42 @@ public record LocalHistory(long missedSequence, long[] rootPrefixes, List<Networ
         return root.length > 0 && LongStream.of(rootPrefixes).anyMatch(known -> known == prefix);
     }
 
-    LocalHistory withRoot(byte[] root) {
+    public boolean isLoggedRoot(byte[] root) {
+        return loggedRootPrefix == getPrefix(root);
+    }
+
+    public LocalHistory withLoggedRoot(byte[] root) {
+        return new LocalHistory(missedSequence, getPrefix(root), rootPrefixes, retiredKeys);
+    }
+
+    public LocalHistory withRoot(byte[] root) {
         long[] prefixes = Arrays.copyOf(rootPrefixes, rootPrefixes.length + 1);
         prefixes[rootPrefixes.length] = getPrefix(root);
-        return new LocalHistory(missedSequence, prefixes, retiredKeys);
+        return new LocalHistory(missedSequence, loggedRootPrefix, prefixes, retiredKeys);
     }
 
     LocalHistory withMissedSequence(long sequence) {
-        return new LocalHistory(sequence, rootPrefixes, retiredKeys);
+        return new LocalHistory(sequence, loggedRootPrefix, rootPrefixes, retiredKeys);
     }
 
     LocalHistory withRetiredKeys(NetworkKeys keys) {
         return new LocalHistory(
                 missedSequence,
+                loggedRootPrefix,
                 rootPrefixes,
                 Stream.concat(retiredKeys.stream(), Stream.of(keys.withoutAgreementSecret()))
                         .toList());
     }
 
     void writeTo(ByteBuf output) {
-        output.writeLong(missedSequence).writeInt(rootPrefixes.length);
+        output.writeLong(missedSequence).writeLong(loggedRootPrefix).writeInt(rootPrefixes.length);
         LongStream.of(rootPrefixes).forEach(output::writeLong);
         Binary.writeList(output, retiredKeys, NetworkSecrets::writeKeys);
     }
 
     static LocalHistory readFrom(ByteBuf input) {
         return new LocalHistory(
+                input.readLong(),
                 input.readLong(),
                 Binary.readList(input, ByteBuf::readLong).stream()
                         .mapToLong(Long::longValue)

@@ -4,6 +4,8 @@ import io.netty.buffer.ByteBuf;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
+import org.hopproof.core.crypto.Sha256;
 import org.hopproof.core.policy.Policy;
 import org.hopproof.log.directory.Binary;
 import org.hopproof.log.directory.NetworkKeys;
@@ -118,6 +120,24 @@ public record StoredNetwork(
         return commitments.isEmpty()
                 ? isInitiallySealing
                 : commitments.get(commitments.size() - 1).metadata().isSealingEnabled();
+    }
+
+    /**
+     * Returns the initial policy as a commitment of epoch 0, from which the first one is planned. Its seed is derived
+     * from the private keys, so that a copy of the store from before the first epoch can plan it again.
+     */
+    public StoredCommitment createInitialRow(int leafCount) {
+        byte[] seed = Sha256.hash(Binary.encode(output -> {
+            Binary.writeString(output, "hopproof initial seed 1");
+            output.writeBytes(keys().toBytes());
+        }));
+        return new StoredCommitment(
+                Objects.requireNonNull(initialPolicy),
+                0,
+                leafCount,
+                seed,
+                new byte[0],
+                CommitmentMetadata.NONE.withSealing(isInitiallySealing));
     }
 
     /** Returns the policy that is in effect while the log holds the root of {@code row}. */
@@ -239,6 +259,10 @@ public record StoredNetwork(
     }
 
     public StoredNetwork withMissedSequence(long sequence) {
+        return withHistory(history.withMissedSequence(sequence));
+    }
+
+    public StoredNetwork withHistory(LocalHistory newHistory) {
         return new StoredNetwork(
                 asn,
                 secrets,
@@ -249,7 +273,7 @@ public record StoredNetwork(
                 initialPolicy,
                 isInitiallySealing,
                 isUpgraded,
-                history.withMissedSequence(sequence),
+                newHistory,
                 inSyncSet);
     }
 
