@@ -2,10 +2,17 @@
 
 A model found it while testing 72a28ff1 with GoBGP 3.10, which omits the identifiers from a session's first table and sends them in later updates. FRR 8 always omits them.
 
-**Cause.** The node stores such routes under identifier 0, so they replace each other and no later withdrawal matches.
+**Cause.** The node stored such routes under identifier 0, so they replaced each other and no later withdrawal matched.
 
-**Fixed:** a withdrawal with an unknown identifier now removes the prefix's route without one, if the router sent only one. The node logs a warning for each affected peer. The cost was not measured.
-Test: `BmpSessionTest.anUnknownPathIdentifierWithdrawsThePrefixsOnlyRouteWithoutOne`.
+**Fixed** (`UnidentifiedRoutes`): the node keeps every path of a peer's first pre-policy table. A repetition with an identifier replaces the equal path. A prefix's paths end once there were as many withdrawals with unknown identifiers.
+So GoBGP's leaks are no longer missing after a reconnection. The cost was not measured. Tests: `BmpSessionTest.routesWithoutPathIdentifiersEndWithAsManyUnknownIdentifiers`, `aRepetitionWithAPathIdentifierIdentifiesARouteOfTheFirstTable`, `gobgp_add_path_restart.py`.
 
-**Open:** of several paths without identifiers the node keeps the last, and a later announcement with an identifier does not replace it. Keeping all was not implemented: FRR's replacement of a path looks like GoBGP's second path,
-and a withdrawal would not say which one ended. FRR 8 reports only a peer's first path in its updates. `PathIdDetector` can also misread a first message that fits both readings. Test: `gobgp_add_path_restart.py`.
+**Open,** because the messages lack the information:
+
+| Case | Effect | Why no fix |
+|---|---|---|
+| GoBGP withdraws one of several paths of its first table, or replaces one | A leak can stay listed until the next session | The identifier was never stated. Closing the session gives an exact table, but GoBGP reconnects only when it next has an update, and all leaks are missing until then |
+| FRR 8, with several paths | The node has only the last one reported | Its updates carry only a peer's first path, and a replacement looks like a second path. The node recognizes FRR by its Initiation message, and keeps no further path |
+| A first prefix list that is plausible both with and without identifiers | `PathIdDetector` can misread it | Both routers declare ADD-PATH in Peer Up, and the bytes are a valid message either way |
+
+Test: `BmpSessionTest.aWithdrawalEndsOneOfTwoPathsOfTheFirstTable`.

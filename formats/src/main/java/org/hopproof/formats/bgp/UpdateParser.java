@@ -41,6 +41,7 @@ public final class UpdateParser {
             if (!input.hasRemaining()) {
                 return false;
             }
+            hasPathId = hasPathIds;
             pathId = hasPathIds ? input.readInt() : 0;
             Prefixes.readPrefix(input, family, route);
             return true;
@@ -61,6 +62,7 @@ public final class UpdateParser {
     private boolean isMultiprotocol;
     private boolean hasOtherFamily;
     private int pathId;
+    private boolean hasPathId;
 
     /**
      * Parses the bytes after the message header.
@@ -159,9 +161,9 @@ public final class UpdateParser {
         return pathId;
     }
 
-    /** Returns whether the current announcement has a path identifier. Without one, {@link #getPathId} is 0. */
+    /** Returns whether the current prefix has a path identifier. Without one, {@link #getPathId} is 0. */
     public boolean hasPathId() {
-        return (isMultiprotocol ? multiprotocolAnnounced : announced).hasPathIds;
+        return hasPathId;
     }
 
     public PathAttributes getAttributes() {

@@ -6,6 +6,7 @@ import org.hopproof.core.HashSlots;
 import org.hopproof.core.crypto.Sha256;
 import org.hopproof.core.path.Role;
 import org.hopproof.core.path.Update;
+import org.hopproof.formats.bgp.AttributeType;
 import org.hopproof.formats.bgp.ByteReader;
 import org.hopproof.formats.bgp.Family;
 import org.hopproof.formats.bgp.MalformedMessageException;
@@ -125,26 +126,46 @@ final class BmpBatch extends MessageBatch {
         Update route = parser.getRoute();
         int policyFlag = isPostPolicy() ? MonitoredPeer.POST_POLICY : 0;
         while (parser.nextWithdrawal()) {
-            routes.addRow(route, parser.getPathId(), policyFlag, 0);
+            routes.addRow(route, parser.getPathId(), policyFlag | getPathIdFlag(state), 0);
         }
         int kind = policyFlag | MonitoredPeer.ANNOUNCED;
+        boolean isInternal = state.encoding().isInternal() || parser.hasConfederationSegment();
+        // A neighbor's path that is only the network's own ASN is malformed, and an internal one is the network's own
+        // route.
+        removeOwnPrepends(route, state, isInternal ? 0 : 1);
         if (parser.getAttributeError() == null && route.pathLength > 0) {
             kind |= MonitoredPeer.VERIFIED;
-            if (!state.encoding().isInternal() && !parser.hasConfederationSegment() && !setNeighbor(route, state)) {
+            if (!isInternal && !setNeighbor(route, state)) {
                 kind |= MonitoredPeer.FIRST_AS_MISMATCH;
             }
             routes.addContent(route);
         }
-        int addPathFamilies = state.encoding().addPathFamilies();
         while (parser.nextAnnouncement()) {
-            boolean lacksPathId = addPathFamilies != 0
-                    && !parser.hasPathId()
-                    && Family.ofIpVersion(route.ipVersion).isIn(addPathFamilies);
-            routes.addRow(
-                    route,
-                    parser.getPathId(),
-                    lacksPathId ? kind | MonitoredPeer.MISSING_PATH_ID : kind,
-                    route.path[0]);
+            routes.addRow(route, parser.getPathId(), kind | getPathIdFlag(state), route.path[0]);
+        }
+    }
+
+    /** Returns {@link MonitoredPeer#MISSING_PATH_ID} if it applies to the parser's current prefix, and otherwise 0. */
+    private int getPathIdFlag(PeerState state) {
+        int addPathFamilies = state.encoding().addPathFamilies();
+        return addPathFamilies != 0
+                        && !parser.hasPathId()
+                        && Family.ofIpVersion(parser.getRoute().ipVersion).isIn(addPathFamilies)
+                ? MonitoredPeer.MISSING_PATH_ID
+                : 0;
+    }
+
+    /** FRR encodes a route as if it were sending it, with its own ASN in front. "local-as" and import policy add others. */
+    private void removeOwnPrepends(Update route, PeerState state, int minPathLength) {
+        int start = 0;
+        while (start < route.pathLength - minPathLength
+                && route.path[start] != 0
+                && (route.path[start] == ownAsn || route.path[start] == state.localAsn())) {
+            start++;
+        }
+        if (start > 0) {
+            route.pathLength -= start;
+            System.arraycopy(route.path, start, route.path, 0, route.pathLength);
         }
     }
 
@@ -154,17 +175,6 @@ final class BmpBatch extends MessageBatch {
      * are.
      */
     private boolean setNeighbor(Update route, PeerState state) {
-        // FRR 8 encodes a received route as if it were sending it, with its own ASN in front. "local-as" adds another.
-        int start = 0;
-        while (start < route.pathLength - 1
-                && route.path[start] != 0
-                && (route.path[start] == ownAsn || route.path[start] == state.localAsn())) {
-            start++;
-        }
-        if (start > 0) {
-            route.pathLength -= start;
-            System.arraycopy(route.path, start, route.path, 0, route.pathLength);
-        }
         int neighborAsn = state.peer().asn;
         route.role = state.role();
         route.neighborAsn = neighborAsn == RouteDecoder.AS_TRANS ? 0 : neighborAsn;
@@ -208,7 +218,9 @@ final class BmpBatch extends MessageBatch {
     protected void handleMessage(ByteReader input) {
         input.skip(1);
         int type = readType(input);
-        if (type == BmpFormat.TERMINATION) {
+        if (type == BmpFormat.INITIATION) {
+            session.handleInitiation(input);
+        } else if (type == BmpFormat.TERMINATION) {
             session.handleTermination();
         } else if (type == BmpFormat.ROUTE_MONITORING || type == BmpFormat.PEER_UP || type == BmpFormat.PEER_DOWN) {
             try {
@@ -257,5 +269,8 @@ final class BmpBatch extends MessageBatch {
         int startRow = routes.getRowCount();
         addRows(peer.state);
         peer.applyRows(routes, startRow, routes.getRowCount());
+        if (startRow == routes.getRowCount() && !isPostPolicy() && !parser.hasOtherFamily()) {
+            peer.onEndOfRib(parser.getAttributes().contains(AttributeType.MP_UNREACH_NLRI) ? Family.IPV6 : Family.IPV4);
+        }
     }
 }

@@ -10,6 +10,7 @@ public final class BmpFormat {
     public static final int ROUTE_MONITORING = 0;
     public static final int PEER_DOWN = 2;
     public static final int PEER_UP = 3;
+    public static final int INITIATION = 4;
     public static final int TERMINATION = 5;
 
     /** The peer type that stands for the router's own selected routes. Its flags have other meanings. */

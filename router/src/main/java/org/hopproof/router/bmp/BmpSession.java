@@ -2,6 +2,7 @@ package org.hopproof.router.bmp;
 
 import io.netty.buffer.Unpooled;
 import java.net.SocketAddress;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -28,6 +29,9 @@ final class BmpSession extends RouterConnection {
 
     /** Decoders on other threads read it. */
     private final Map<PeerKey, MonitoredPeer> peers = new ConcurrentHashMap<>();
+
+    /** Whether the Initiation message names FRR. */
+    boolean isFrr;
 
     BmpSession(BmpSettings settings, IntPredicate isListed, ConfiguredRouter router) {
         super(router, BmpFormat.HEADER_LENGTH, BmpFormat.MAX_MESSAGE_LENGTH);
@@ -59,6 +63,10 @@ final class BmpSession extends RouterConnection {
         return new BmpBatch(this, asn, isListed, peers);
     }
 
+    void handleInitiation(ByteReader information) {
+        isFrr = new String(information.readRemainingBytes(), StandardCharsets.ISO_8859_1).contains("FRRouting ");
+    }
+
     void handleTermination() {
         endSession("the router sent a termination message", Unpooled.EMPTY_BUFFER);
     }
@@ -74,9 +82,7 @@ final class BmpSession extends RouterConnection {
     }
 
     void removePeer(PeerKey key) {
-        List<PeerKey> matchingKeys = peers.containsKey(key)
-                ? List.of(key)
-                : peers.keySet().stream().filter(key::coversPeer).toList();
+        List<PeerKey> matchingKeys = peers.containsKey(key) ? List.of(key) : listCoveredPeers(key);
         if (matchingKeys.size() > 1) {
             // The router sends the remaining peers' routes again in its next session.
             endSession(
@@ -84,5 +90,17 @@ final class BmpSession extends RouterConnection {
         } else if (!matchingKeys.isEmpty()) {
             Objects.requireNonNull(peers.remove(matchingKeys.get(0))).close();
         }
+    }
+
+    /**
+     * Returns the link-local peers that a Peer Down may end, or none if none has sent a route. Before its table, FRR sends
+     * a Peer Down for each link that is already down, which also matches the parallel links that are up.
+     */
+    private List<PeerKey> listCoveredPeers(PeerKey key) {
+        List<PeerKey> coveredKeys =
+                peers.keySet().stream().filter(key::coversPeer).toList();
+        return coveredKeys.stream().anyMatch(covered -> Objects.requireNonNull(peers.get(covered)).hasSentRoutes)
+                ? coveredKeys
+                : List.of();
     }
 }

@@ -1,14 +1,11 @@
 package org.hopproof.router.bmp;
 
-import java.util.Arrays;
-import java.util.BitSet;
 import org.hopproof.core.HashSlots;
 import org.hopproof.core.path.Asn;
 import org.hopproof.formats.bgp.Family;
 import org.hopproof.router.session.DecodedRoutes;
 import org.hopproof.router.session.PrefixIndex;
 import org.hopproof.router.session.RouteStore;
-import org.hopproof.router.session.RouterConnection;
 
 /**
  * The routes that a monitored router received from one BGP peer. Where the router reports a family both before and after
@@ -25,7 +22,7 @@ final class MonitoredPeer {
 
     static final int FIRST_AS_MISMATCH = 8;
 
-    /** The session has ADD-PATH, but the router omitted the announcement's identifier, which is therefore 0. */
+    /** The session has ADD-PATH, but the router omitted the row's identifier. */
     static final int MISSING_PATH_ID = 16;
 
     final int asn;
@@ -33,32 +30,40 @@ final class MonitoredPeer {
     /** Decoders on other threads read it. */
     volatile PeerState state;
 
-    private final RouterConnection connection;
+    boolean hasSentRoutes;
+
+    private final BmpSession connection;
 
     /** By {@link Family#ordinal}. */
     private final RouteStore[] routesByFamily = new RouteStore[Family.values().length];
 
-    /**
-     * By family, the indices of the routes that were their prefix's only announcement with {@link #MISSING_PATH_ID}. GoBGP
-     * omits identifiers from its first table only, so a withdrawal with an unknown identifier refers to such a route.
-     */
-    private final BitSet[] soleUnidentifiedIndices = new BitSet[Family.values().length];
+    private final UnidentifiedRoutes[] unidentifiedByFamily = new UnidentifiedRoutes[Family.values().length];
+
+    /** The set of families whose first pre-policy table has ended. */
+    private int completeFamilies;
 
     private boolean isMissingPathIdLogged;
 
     /** The set of families that have had a pre-policy route. */
     private int prePolicyFamilies;
 
-    MonitoredPeer(int asn, boolean isInternal, RouterConnection connection) {
+    MonitoredPeer(int asn, boolean isInternal, BmpSession connection) {
         this.asn = asn;
         this.connection = connection;
-        Arrays.setAll(routesByFamily, index -> createRoutes(connection));
-        Arrays.setAll(soleUnidentifiedIndices, index -> new BitSet());
+        for (Family family : Family.values()) {
+            createRoutes(family);
+        }
         state = PeerState.createInitial(this, isInternal);
     }
 
-    private static RouteStore createRoutes(RouterConnection connection) {
-        return new RouteStore(connection, (index, code, leaker, isFirst) -> {});
+    private void createRoutes(Family family) {
+        RouteStore store = new RouteStore(connection, (index, code, leaker, isFirst) -> {});
+        routesByFamily[family.ordinal()] = store;
+        unidentifiedByFamily[family.ordinal()] = new UnidentifiedRoutes(store);
+    }
+
+    void onEndOfRib(Family family) {
+        completeFamilies |= family.getMask();
     }
 
     HashSlots getSlots(int ipVersion) {
@@ -68,6 +73,7 @@ final class MonitoredPeer {
 
     /** Applies the rows of one message. */
     void applyRows(DecodedRoutes routes, int startRow, int endRow) {
+        hasSentRoutes |= startRow < endRow;
         boolean isMismatchCounted = false;
         for (int row = startRow; row < endRow; row++) {
             int kind = routes.getKind(row);
@@ -75,8 +81,7 @@ final class MonitoredPeer {
             if ((kind & (POST_POLICY | ANNOUNCED)) == ANNOUNCED && !family.isIn(prePolicyFamilies)) {
                 prePolicyFamilies |= family.getMask();
                 routesByFamily[family.ordinal()].close();
-                routesByFamily[family.ordinal()] = createRoutes(connection);
-                soleUnidentifiedIndices[family.ordinal()].clear();
+                createRoutes(family);
             }
             if (((kind & POST_POLICY) != 0) == family.isIn(prePolicyFamilies)) {
                 continue;
@@ -87,40 +92,49 @@ final class MonitoredPeer {
                 connection.logWarning("malformed_path: a path from the peer " + Asn.format(asn) + " starts with "
                         + Asn.format(routes.getDetail(row)) + "; its routes get no verdict");
             }
-            RouteStore store = routesByFamily[family.ordinal()];
-            BitSet soleIndices = soleUnidentifiedIndices[family.ordinal()];
-            if ((kind & VERIFIED) == 0) {
-                withdrawRoute(store, soleIndices, routes, row);
-            } else if ((kind & MISSING_PATH_ID) == 0) {
-                store.watchRoute(store.addRoute(routes, row), routes, row);
+            if ((kind & MISSING_PATH_ID) == 0) {
+                applyIdentifiedRow(family, routes, row);
             } else {
-                addUnidentifiedRoute(store, soleIndices, routes, row);
+                applyUnidentifiedRow(family, routes, row);
             }
         }
     }
 
-    private void addUnidentifiedRoute(RouteStore store, BitSet soleIndices, DecodedRoutes routes, int row) {
+    private void applyIdentifiedRow(Family family, DecodedRoutes routes, int row) {
+        RouteStore store = routesByFamily[family.ordinal()];
+        UnidentifiedRoutes unidentified = unidentifiedByFamily[family.ordinal()];
+        if ((routes.getKind(row) & VERIFIED) != 0) {
+            boolean mayRepeatRoute = !unidentified.isEmpty() && store.findRoute(routes, row) == PrefixIndex.ABSENT;
+            int index = store.addRoute(routes, row);
+            store.watchRoute(index, routes, row);
+            if (mayRepeatRoute) {
+                unidentified.identifyRoute(index, routes, row);
+            }
+            return;
+        }
+        int index = store.findRoute(routes, row);
+        if (index != PrefixIndex.ABSENT) {
+            unidentified.removeRoute(index);
+        } else if (!unidentified.isEmpty()) {
+            unidentified.countWithdrawal(routes, row);
+        }
+    }
+
+    private void applyUnidentifiedRow(Family family, DecodedRoutes routes, int row) {
         if (!isMissingPathIdLogged) {
             isMissingPathIdLogged = true;
             connection.logWarning("the router omits the ADD-PATH identifiers of the peer " + Asn.format(asn)
                     + "; for a prefix with several paths, leaks may be missing or stay listed after their withdrawal");
         }
-        boolean isNew = store.findRoute(routes, row) == PrefixIndex.ABSENT;
-        int index = store.addRoute(routes, row);
-        soleIndices.set(index, isNew);
-        store.watchRoute(index, routes, row);
-    }
-
-    private static void withdrawRoute(RouteStore store, BitSet soleIndices, DecodedRoutes routes, int row) {
-        int index = store.findRoute(routes, row);
-        if (index == PrefixIndex.ABSENT) {
-            index = soleIndices.isEmpty() ? PrefixIndex.ABSENT : store.findRoute(routes, row, 0);
-            if (index == PrefixIndex.ABSENT || !soleIndices.get(index)) {
-                return;
-            }
+        int kind = routes.getKind(row);
+        // FRR marks no end of the table of a peer that comes up later, nor does GoBGP after its import policy.
+        boolean isInFirstTable =
+                (kind & (POST_POLICY | ANNOUNCED)) == ANNOUNCED && !family.isIn(completeFamilies) && !connection.isFrr;
+        if ((kind & VERIFIED) != 0) {
+            unidentifiedByFamily[family.ordinal()].announceRoute(routes, row, isInFirstTable);
+        } else if (!isInFirstTable) {
+            unidentifiedByFamily[family.ordinal()].withdrawPrefix(routes, row);
         }
-        soleIndices.clear(index);
-        store.removeRoute(index);
     }
 
     /** Drops the routes, and outdates the messages that were decoded for this peer. */

@@ -40,7 +40,8 @@ record PeerState(
                 peer,
                 PeeringRoles.getOpposite(sentOpen.role),
                 sentOpen.asn,
-                new UpdateEncoding(true, addPathFamilies, encoding.isInternal()),
+                // In a confederation, an iBGP peer has the member ASN.
+                new UpdateEncoding(true, addPathFamilies, encoding.isInternal() || sentOpen.asn == peer.asn),
                 !isLocRib && !negotiated.hasFourByteAsns(),
                 0,
                 0);

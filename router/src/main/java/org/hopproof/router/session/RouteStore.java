@@ -60,18 +60,28 @@ public final class RouteStore {
 
     /** Returns the index of the route of {@code row}, or {@link PrefixIndex#ABSENT}. */
     public int findRoute(DecodedRoutes routes, int row) {
-        return findRoute(routes, row, routes.getPathId(row));
+        return prefixes.findRoute(routes.readPrefix(row, prefix), routes.getPathId(row));
     }
 
-    /** Returns the index of the route with the prefix of {@code row} and {@code pathId}, or {@link PrefixIndex#ABSENT}. */
-    public int findRoute(DecodedRoutes routes, int row, int pathId) {
-        return prefixes.findRoute(routes.readPrefix(row, prefix), pathId);
+    /** Returns the index of any route with the prefix of {@code row}, or {@link PrefixIndex#ABSENT}. */
+    public int findPrefix(DecodedRoutes routes, int row) {
+        return prefixes.findPrefix(routes.readPrefix(row, prefix));
+    }
+
+    /** Returns whether the route at {@code index} is watched with the path and the communities of {@code row}. */
+    public boolean hasContent(int index, DecodedRoutes routes, int row) {
+        return routes.getContentHash(row) == entries.get(ENTRY_LENGTH * index + CONTENT_HASH);
     }
 
     /** Returns the index of the route of {@code row}, which is added if it is new. */
     public int addRoute(DecodedRoutes routes, int row) {
+        return addRoute(routes, row, routes.getPathId(row));
+    }
+
+    /** Returns the index of the route with the prefix of {@code row} and {@code pathId}, which is added if it is new. */
+    public int addRoute(DecodedRoutes routes, int row, int pathId) {
         int oldSize = prefixes.getSize();
-        int index = prefixes.addRoute(routes.readPrefix(row, prefix), routes.getPrefixHash(row), routes.getPathId(row));
+        int index = prefixes.addRoute(routes.readPrefix(row, prefix), routes.getPrefixHash(row), pathId);
         if (index == pendingWeights.length) {
             int capacity = prefixes.getCapacity();
             connection.addMemoryUsage((long) (capacity - index) * BYTES_PER_ROUTE);

@@ -8,10 +8,12 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.embedded.EmbeddedChannel;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Queue;
 import java.util.Random;
@@ -22,10 +24,13 @@ import org.hopproof.core.path.Update;
 import org.hopproof.formats.bgp.Family;
 import org.hopproof.formats.bgp.OpenMessage;
 import org.hopproof.formats.bgp.TestMessages;
+import org.hopproof.net.KnownIssue;
 import org.hopproof.router.session.ConfiguredRouter;
 import org.hopproof.router.session.ManualVerifier;
 import org.hopproof.router.session.RouterMemory;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.slf4j.event.Level;
 import org.slf4j.event.SubstituteLoggingEvent;
 import org.slf4j.helpers.SubstituteLogger;
@@ -174,18 +179,20 @@ class BmpSessionTest {
     }
 
     @Test
-    void anUnknownPathIdentifierWithdrawsThePrefixsOnlyRouteWithoutOne() {
+    void routesWithoutPathIdentifiersEndWithAsManyUnknownIdentifiers() {
         send(encodePeerUp(1, Role.UNSPECIFIED, Role.UNSPECIFIED, Family.ALL_MASK));
         sendUpdate(0, 1, encodeUpdate("", encodePath(1), PREFIX));
         sendUpdate(0, 1, encodeUpdate("", encodePath(1, 2), OTHER_PREFIX));
         sendUpdate(0, 1, encodeUpdate("", encodePath(1, 3), OTHER_PREFIX));
         sendUpdate(0, 1, encodeUpdate("00000001" + PREFIX + "00000001" + OTHER_PREFIX, "", ""));
-        assertThat(verifier.getWatchedRoutes()).containsExactly("203.0.113.0/24 1 3");
+        assertThat(verifier.getWatchedRoutes()).containsExactly("203.0.113.0/24 1 2", "203.0.113.0/24 1 3");
+        sendUpdate(0, 1, encodeUpdate("00000002" + OTHER_PREFIX, "", ""));
+        assertThat(verifier.getWatchedRoutes()).isEmpty();
 
         // A stated identifier of 0 is an ordinary one.
         sendUpdate(0, 1, encodeUpdate("", encodePath(1), "00000000" + PREFIX + "00000002" + PREFIX));
         sendUpdate(0, 1, encodeUpdate("00000001" + PREFIX + "00000002" + PREFIX, "", ""));
-        assertThat(verifier.getWatchedRoutes()).containsExactlyInAnyOrder("192.0.2.0/24 1", "203.0.113.0/24 1 3");
+        assertThat(verifier.getWatchedRoutes()).containsExactly("192.0.2.0/24 1");
     }
 
     @Test
@@ -446,5 +453,89 @@ class BmpSessionTest {
         verifier.maxWatchedRouteCount = 1;
         verifier.runTimerTasks();
         assertThat(verifier.announcements).isEmpty();
+    }
+
+    private void sendTwoPathsWithoutIdentifiers() {
+        send(encodePeerUp(1, Role.UNSPECIFIED, Role.UNSPECIFIED, Family.ALL_MASK));
+        sendUpdate(0, 1, encodeUpdate("", encodePath(1, 2), PREFIX));
+        sendUpdate(0, 1, encodeUpdate("", encodePath(1, 3), PREFIX));
+    }
+
+    @Test
+    void aRepetitionWithAPathIdentifierIdentifiesARouteOfTheFirstTable() {
+        sendTwoPathsWithoutIdentifiers();
+        sendUpdate(0, 1, encodeUpdate("", encodePath(1, 3), "00000007" + PREFIX));
+        assertThat(verifier.getWatchedRoutes()).containsExactly("192.0.2.0/24 1 2", "192.0.2.0/24 1 3");
+        sendUpdate(0, 1, encodeUpdate("00000007" + PREFIX, "", ""));
+        assertThat(verifier.getWatchedRoutes()).containsExactly("192.0.2.0/24 1 2");
+    }
+
+    @Test
+    void aFlappingPathDoesNotEndTheOtherPathOfTheFirstTable() {
+        sendTwoPathsWithoutIdentifiers();
+        for (int flap = 0; flap < 3; flap++) {
+            sendUpdate(0, 1, encodeUpdate("00000007" + PREFIX, "", ""));
+            sendUpdate(0, 1, encodeUpdate("", encodePath(1, 3), "00000007" + PREFIX));
+        }
+        assertThat(verifier.getWatchedRoutes()).contains("192.0.2.0/24 1 2");
+    }
+
+    @Test
+    void afterEndOfRibARouteWithoutAPathIdentifierReplacesTheOthers() {
+        sendTwoPathsWithoutIdentifiers();
+        sendUpdate(0, 1, encodeUpdate("", "", ""));
+        sendUpdate(0, 1, encodeUpdate("", encodePath(1, 4), PREFIX));
+        assertThat(verifier.getWatchedRoutes()).containsExactly("192.0.2.0/24 1 4");
+        sendUpdate(0, 1, encodeUpdate(PREFIX, "", ""));
+        assertThat(verifier.getWatchedRoutes()).isEmpty();
+    }
+
+    @Test
+    void frrsRouteWithoutAPathIdentifierReplacesTheEarlierOne() {
+        send("030000001904 0001000f" + HexFormat.of().formatHex("FRRouting 8.4.4".getBytes(StandardCharsets.US_ASCII)));
+        sendTwoPathsWithoutIdentifiers();
+        assertThat(verifier.getWatchedRoutes()).containsExactly("192.0.2.0/24 1 3");
+    }
+
+    @Test
+    @KnownIssue
+    void aWithdrawalEndsOneOfTwoPathsOfTheFirstTable() {
+        sendTwoPathsWithoutIdentifiers();
+        sendUpdate(0, 1, encodeUpdate("00000001" + PREFIX, "", ""));
+        assertThat(verifier.getWatchedRoutes()).hasSize(1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void aPeerDownBeforeTheTableLeavesTheParallelLinksThatAreUp(int linkCount) {
+        OpenMessage sent = createOpen(ASN, 0, 0);
+        sent.role = Role.PROVIDER;
+        for (int link = 1; link <= linkCount; link++) {
+            String body = "0080" + encodeInts(0, 0, 0xFE800000, 0, 0, link, CUSTOMER, 2, 0, 0) + "00".repeat(20)
+                    + encodeOpen(sent) + encodeOpen(createOpen(CUSTOMER, 0, 0));
+            send("03%08x03".formatted(6 + decodeHex(body).length) + body);
+        }
+        String body = "0000" + encodeInts(0, 0, 0, 0, 0, 0, CUSTOMER, 2, 0, 0) + "04";
+        send("03%08x02".formatted(6 + decodeHex(body).length) + body);
+        assertThat(channel.isOpen()).isTrue();
+        sendLinkLocalMessage(0, CUSTOMER, 2, encodeUpdate("", encodePath(CUSTOMER, 7), PREFIX));
+        assertThat(getLastAnnouncement().role).isEqualTo(Role.CUSTOMER);
+    }
+
+    @Test
+    void removesTheOwnAsnFromTheRoutesOfALocRibAndOfAnInternalPeer() {
+        sendLocRibMessage(0, encodeUpdate("", encodePath(ASN, 7, 8), PREFIX));
+        sendLocRibMessage(0, encodeUpdate("", encodePath(ASN), OTHER_PREFIX));
+        sendUpdate(0, ASN, encodeUpdate("", encodePath(ASN, ASN, 9), PREFIX));
+        assertThat(verifier.getWatchedRoutes()).containsExactly("192.0.2.0/24 7 8", "192.0.2.0/24 9");
+    }
+
+    @Test
+    void aPeerWithTheRoutersConfederationMemberAsnIsInternal() {
+        String open = encodeOpen(createOpen(65001, 0, 0));
+        send(encodePeerMessage(3, 0, 65001, "00".repeat(20) + open + open));
+        sendUpdate(0, 65001, ROUTE);
+        assertThat(getLastAnnouncement().role).isEqualTo(Role.UNSPECIFIED);
+        assertThat(getLastAnnouncement().neighborAsn).isZero();
     }
 }

@@ -1,0 +1,101 @@
+package org.hopproof.router.bmp;
+
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.BitSet;
+import org.hopproof.router.session.DecodedRoutes;
+import org.hopproof.router.session.PrefixIndex;
+import org.hopproof.router.session.RouteStore;
+
+/**
+ * The routes of one store whose ADD-PATH identifiers the router has omitted. They are stored under the identifiers -1,
+ * -2 and so on. A later withdrawal with an unknown identifier ends one of its prefix's routes without saying which, so all
+ * stay watched until there were as many withdrawals as routes. Runs on its session's event loop.
+ */
+final class UnidentifiedRoutes {
+    /** Bounds the routes of one prefix. The last is replaced. */
+    private static final int MAX_PATH_COUNT = 256;
+
+    private final RouteStore store;
+    private final BitSet indices = new BitSet();
+
+    /** Has one of a prefix's routes for each of its withdrawals with an unknown identifier. */
+    private final BitSet countedIndices = new BitSet();
+
+    UnidentifiedRoutes(RouteStore store) {
+        this.store = store;
+    }
+
+    /** {@code isInFirstTable} makes the route a further path of its prefix. Otherwise it replaces the others. */
+    void announceRoute(DecodedRoutes routes, int row, boolean isInFirstTable) {
+        IntArrayList siblings = listSiblings(routes, row);
+        int pathId = isInFirstTable ? -Math.min(siblings.size() + 1, MAX_PATH_COUNT) : -1;
+        int index = store.addRoute(routes, row, pathId);
+        indices.set(index);
+        countedIndices.clear(index);
+        store.watchRoute(index, routes, row);
+        if (!isInFirstTable) {
+            siblings.rem(index);
+            siblings.forEach(this::removeRoute);
+        }
+    }
+
+    /** Handles a route that has just been added at {@code index} with a stated identifier. It may repeat one of these. */
+    void identifyRoute(int index, DecodedRoutes routes, int row) {
+        clearFlags(index);
+        IntArrayList siblings = listSiblings(routes, row);
+        // After a withdrawal it may instead be that route's return, and the count would then end another route.
+        if (siblings.intStream().noneMatch(countedIndices::get)) {
+            siblings.intStream()
+                    .filter(sibling -> store.hasContent(sibling, routes, row))
+                    .findFirst()
+                    .ifPresent(this::removeRoute);
+        }
+    }
+
+    /** Handles a withdrawal whose identifier no route has. */
+    void countWithdrawal(DecodedRoutes routes, int row) {
+        IntArrayList siblings = listSiblings(routes, row);
+        int[] uncounted =
+                siblings.intStream().filter(index -> !countedIndices.get(index)).toArray();
+        if (uncounted.length > 1) {
+            countedIndices.set(uncounted[0]);
+        } else {
+            siblings.forEach(this::removeRoute);
+        }
+    }
+
+    /** Handles a withdrawal without an identifier. */
+    void withdrawPrefix(DecodedRoutes routes, int row) {
+        listSiblings(routes, row).forEach(this::removeRoute);
+    }
+
+    boolean isEmpty() {
+        return indices.isEmpty();
+    }
+
+    /** Removes any route of the store. */
+    void removeRoute(int index) {
+        clearFlags(index);
+        store.removeRoute(index);
+    }
+
+    private void clearFlags(int index) {
+        indices.clear(index);
+        countedIndices.clear(index);
+    }
+
+    private IntArrayList listSiblings(DecodedRoutes routes, int row) {
+        IntArrayList siblings = new IntArrayList();
+        int firstIndex = isEmpty() ? PrefixIndex.ABSENT : store.findPrefix(routes, row);
+        if (firstIndex != PrefixIndex.ABSENT) {
+            int index = firstIndex;
+            do {
+                if (indices.get(index)) {
+                    siblings.add(index);
+                }
+                index = store.getPrefixes().getNextIndex(index);
+            } while (index != firstIndex);
+        }
+        return siblings;
+    }
+}
