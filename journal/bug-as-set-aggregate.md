@@ -1,4 +1,4 @@
-# In FRR, rejecting a more specific prefix withdrew the router's whole `as-set` aggregate
+# In FRR, rejecting a more specific prefix withdrew the router's whole `as-set` aggregate (partly open)
 
 A model found it while testing 72a28ff1 on FRR 8.4.4 and 10.3.
 
@@ -7,8 +7,12 @@ A model found it while testing 72a28ff1 on FRR 8.4.4 and 10.3.
 **Fix.** `frr.conf` has the route map `HOPPROOF-AGGREGATE`, which deletes the inherited communities and adds `7909:7`. The node gives such a route no verdict, and import deletes a forged marker.
 A rejection now has only `local-AS`, which FRR also keeps from eBGP, so a covered route's own `no-export` still reaches the aggregate.
 
-**Not done:** a rejection without any well-known community would need no step for each aggregate. But a session that lacks `HOPPROOF-EXPORT` would then originate the leaked prefix. FRR tests these communities before the export map, so that map cannot delete them.
+**Without the map,** the node recognizes the aggregate by its AGGREGATOR and its missing next hop, and adds `7909:8` to the rejections inside it. `frr.conf` gives those no well-known community, and its export maps
+tell a rejection from the aggregate by the tag, which is not inherited. Doing so for every rejection was rejected: a session that lacks `HOPPROOF-EXPORT` would originate each leaked prefix. Now it does so only inside the network's own aggregate.
 
-**Cost.** Operators add the map to each such aggregate; without it the bug remains. While a rejection is covered, the aggregate also loses a covered route's own `local-AS`. Its AS_SET still lists the leak's ASNs, as without hopproof.
+**Open:** without the map, the network's other routers reject the aggregate for its AS_SET, with or without a leak. An outbound route map of FRR 8.4.4 cannot match a local origin (`match peer` sees the receiver),
+and a neighbor with a link-local next hop can forge both signs above, so they cannot exempt a route from verification. Test: `frr_aggregate_at_other_router.py`.
 
-**Tests:** `FrrRecoveryTest.announcesAnAsSetAggregateThatCoversARejectedPrefix`, `AlternativesTest.theNetworksOwnAggregateIsNotVerifiedAndIsAnAlternative`.
+**Cost.** With the map, the aggregate loses a covered route's own `local-AS` while a rejection is covered. Its AS_SET still lists the leak's ASNs, as without hopproof.
+
+**Tests:** `FrrRecoveryTest.announcesAnAsSetAggregateThatCoversARejectedPrefix` and `announcesAnAsSetAggregateWithoutItsRouteMapAndNotTheRejectionInside`; `AlternativesTest.theNetworksOwnAggregateIsNotVerifiedAndIsAnAlternative` and `aRejectionInsideTheRoutersOwnAggregateIsMarked`.

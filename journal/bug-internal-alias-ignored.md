@@ -1,10 +1,14 @@
-# In FRR a leak removes a valid IPv4 route from an IPv6 iBGP session, despite its alias (open)
+# In FRR a leak removed a valid IPv4 route from an IPv6 iBGP session, despite its alias
 
-A model found it while testing 1ca710b6 on real routers. The node advises an alias that the route already has.
+A model found it while testing 1ca710b6 on real routers. The node advised an alias that the route already had.
 
-**Cause.** The alias of every iBGP route is ignored, since it can be another router's.
+**Cause.** The alias `9236:n` of an iBGP route is ignored, since it can be another router's.
 
-**Tried and undone:** using the alias if the next hop is unusable, with configurations that delete aliases on iBGP export. That passed the reproduction, but a second model showed that one router
-with the configuration of 0.3.0 then sends the prefix's traffic to the leaker. The configurations keep the deletion. A community of its own for an iBGP session's alias is still to try.
+**Fix.** An iBGP session's alias has a community of its own, `7909:(1000 + n)`, which the node's warning names. It applies only if the route's own next hop is unusable.
+The configurations of 0.3.0 never set it and delete all of `7909` on eBGP import, so no neighbor can forge it. The current ones also delete it on iBGP export.
 
-**Tests:** `frr_internal_alias_ignored.py` shows the bug, and `AlternativesTest.anIbgpRouteNeverUsesAnAliasWhichMayBeAnotherRouters` the reason for the reversal.
+**Tried and undone:** using `9236:n` if the next hop is unusable. One router with the configuration of 0.3.0 then sent the prefix's traffic to the leaker.
+
+**Cost.** Operators set the new community on such sessions, as the script now does.
+
+**Tests:** `AlternativesTest.anIbgpRouteWithoutAUsableNextHopTakesItsSessionsAlias` and `anIbgpRouteNeverUsesAnAliasWhichMayBeAnotherRouters`; `frr_internal_alias_ignored.py` on FRR 8.4.4 and 10.3.

@@ -1,7 +1,12 @@
-# FRR behind a TCP forwarder keeps leaks that the node lists as rejected (open for IPv4)
+# FRR behind a TCP forwarder kept leaks that the node listed as rejected
 
-A model found it while testing the fixes of 0.4.0 on real routers. The session reaches a loopback listener, so the rejection's next hop is 192.0.0.8, which FRR cannot resolve.
+A model found it while testing the fixes of 0.4.0 on real routers. Release 0.3.0 has it for IPv4.
 
-**Fixed:** for IPv6 this came from [an earlier fix](bug-unresolved-global-next-hop.md). With a loopback listener an IPv6 rejection has the leak's next hop again, as in 0.3.0. Test: `AlternativesTest.anIpv6RejectionKeepsTheReceivedNextHopIfTheNodeListensOnLoopback`.
+**Cause.** The session reaches a loopback listener, so the rejection's next hop is 192.0.0.8, which FRR cannot resolve without a route.
 
-**Open:** IPv4, as in 0.3.0. The leak's next hop was not tried there, because it would let a leaker choose it in BIRD's default set-up too. A route to 192.0.0.8 avoids the bug, in two runs. Test: `frr_node_behind_tcp_tunnel.py --ipv4`.
+**Fix.** A loopback listener sends two rejections, under two path identifiers: one with 192.0.0.8 and one with the leak's next hop. FRR selects whichever resolves.
+Either alone failed: the leaker [can choose a next hop that does not resolve](bug-leaker-next-hop-behind-tunnel.md). That case still needs the route to 192.0.0.8 that the manual requires.
+
+**Cost.** Two routes for each rejection, only toward a router whose OPEN has the host name capability, as FRR's does by default. Without that condition, BIRD on the node's machine got them too. Not measured.
+
+**Tests:** `AlternativesTest.aLoopbackListenerSendsARejectionWithEachNextHopAndWithdrawsBoth`, and `frr_node_behind_tcp_tunnel.py --ipv4` on FRR 8.4.4 and 10.3.

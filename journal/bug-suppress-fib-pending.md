@@ -10,5 +10,9 @@ A model found it while testing 72a28ff1. The prefix keeps no route after a valid
 | The rejection is installed in another kernel table (`set table`) | Updates flow, but the leak stays in the main table |
 | `frr.conf` has `no bgp suppress-fib-pending` | FRR 8.4.4 decrements a counter of all instances even if the option was off. When the option was then enabled, the router did not announce a valid route. Not shipped |
 
-The node does not detect the case. The only sign is that FRR does not send the rejection back, and a slow router looks the same.
+No rejection can work with the option. `group_announce_route` sends nothing while an installation is pending, and `bgp_check_withdrawal` withdraws every path of a prefix that is not installed.
+An installed rejection would hide the covering route, and one that resolved through that route could not be installed for a prefix that has none.
+Setting the option before removing it would keep FRR 8.4.4's counter right, but in FRR 10.3 `bgp_suppress_fib_pending_set` resets every session for each of the two lines.
+
+The node does not detect the case. The only sign is that FRR does not send the rejection back, and BIRD or a slow router looks the same.
 The manual and `frr.conf` say to remove the option. **Test:** `frr_suppress_fib_pending.py`.

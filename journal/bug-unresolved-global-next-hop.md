@@ -7,5 +7,8 @@ A model found it while testing 72a28ff1 on real routers. The neighbor sends a li
 **Fixed:** FRR selected the copy of an eBGP route with an IPv4-mapped next hop and could not install it, and FRR 10.3 kept the leak in the kernel. Such a route now needs an alias, and the node warns if it has none.
 Test: `AlternativesTest.anEbgpRouteWithAnIpv4MappedNextHopIsAnAlternativeOnlyWithAnAlias`.
 
-**Open:** without an alias, the copy of a valid route with an off-link global next hop does not resolve, so its prefix has no route while it has a leak. There is no warning: the node cannot tell that address from a multihop neighbor's.
-With an alias, both cases kept the valid route on FRR 8.4.4 and 10.3. Test: `frr_unresolved_global_next_hop.py`.
+**Open:** without an alias, the copy of a valid route with an off-link global next hop does not resolve, so its prefix has no route while it has a leak. No copy can work: FRR takes the interface of a link-local next hop from the session that delivered it,
+which for a copy is the node's. With an alias the valid route stayed, on FRR 8.4.4 and 10.3.
+
+`frr.conf` now marks a next hop outside `HOPPROOF-LINKS-IPV6` with `7909:9`, and the node advises an alias when it returns such a copy. It still enforces, because a multihop neighbor's address has the mark too, and resolves.
+Tests: `AlternativesTest.warnsOfACopyWhoseNextHopIsOffTheLinks`; `frr_unresolved_global_next_hop.py --require-route` shows the open part.

@@ -12,7 +12,7 @@ LEAKED_PREFIX, PLAIN_PREFIX = "10.1.0.0/24", "10.2.0.0/24"
 def format_session(other_index):
     address = f"2001:db8:2::{other_index + 1}"
     return (f"ipv6 route fd00:7908::7/128 {address}\n"
-            f"route-map FROM-OTHER-ROUTER permit 10\n set large-community {OWN_ASN}:9236:7 additive\nexit\n"
+            f"route-map FROM-OTHER-ROUTER permit 10\n set large-community {OWN_ASN}:7909:1007 additive\nexit\n"
             f"router bgp {OWN_ASN}\n neighbor {address} peer-group INTERNAL\n neighbor {address} timers connect 1\n"
             f" neighbor {address} capability extended-nexthop\n"
             f" address-family ipv4 unicast\n  neighbor {address} route-map FROM-OTHER-ROUTER in\n exit-address-family\nexit\n")

@@ -14,6 +14,7 @@ public final class OpenMessage {
     private static final int EXTENDED_MESSAGE = 6;
     private static final int ROLE = 9;
     private static final int GRACEFUL_RESTART = 64;
+    private static final int HOSTNAME = 73;
     private static final int RESTART_STATE_FLAG = 0x8000;
     private static final int FOUR_BYTE_ASN = 65;
     private static final int ADD_PATH = 69;
@@ -27,6 +28,9 @@ public final class OpenMessage {
     public int routerId;
     public boolean hasFourByteAsns;
     public boolean hasExtendedMessages;
+
+    /** Whether the sender states its host name, as FRR does by default and BIRD does not. */
+    public boolean hasHostname;
 
     /** Whether the sender accepts IPv4 routes with IPv6 next hops (RFC 8950). */
     public boolean hasExtendedNextHops;
@@ -101,6 +105,7 @@ public final class OpenMessage {
                 }
             }
             case EXTENDED_MESSAGE -> hasExtendedMessages = true;
+            case HOSTNAME -> hasHostname = true;
             case ENHANCED_ROUTE_REFRESH -> hasEnhancedRouteRefresh = true;
             case ROLE -> role = PeeringRoles.decodeRole(value.readUnsignedByte());
             case GRACEFUL_RESTART -> {
@@ -163,6 +168,10 @@ public final class OpenMessage {
         if (hasExtendedNextHops) {
             output.writeByte(EXTENDED_NEXT_HOP).writeByte(6).writeShort(Family.IPV4.afi);
             output.writeShort(Family.UNICAST_SAFI).writeShort(Family.IPV6.afi);
+        }
+        if (hasHostname) {
+            // An empty host name and an empty domain name.
+            output.writeByte(HOSTNAME).writeByte(2).writeShort(0);
         }
         if (hasExtendedMessages) {
             output.writeByte(EXTENDED_MESSAGE).writeByte(0);

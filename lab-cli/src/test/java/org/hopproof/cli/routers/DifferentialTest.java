@@ -42,6 +42,7 @@ class DifferentialTest {
     private static final List<String> NODE_FAULT_STEPS =
             List.of("", "", "pause", "", "resume", "kill", "restart", "", "");
 
+    private static final String SUMMARY_PREFIX = "10.0.0.0/18";
     private static final String RESTART_ROUTER = "restart router";
     private static final List<RouterKind> KINDS = RouterKind.listAvailableKinds();
 
@@ -60,7 +61,13 @@ class DifferentialTest {
         REFLECTOR_ON_PATH(Topology.REFLECTOR_ON_PATH),
         REFLECTOR_OFF_PATH(Topology.REFLECTOR_OFF_PATH),
         REFLECTOR_WITH_PEER(Topology.REFLECTOR_WITH_PEER),
-        SHARED_CLUSTER(Topology.SHARED_CLUSTER);
+        SHARED_CLUSTER(Topology.SHARED_CLUSTER),
+
+        /** One session's route of each prefix has LLGR_STALE. Among several, FRR selects by the order of arrival. */
+        STALE_ROUTES(Topology.FULL_MESH),
+
+        /** FRR suppresses the prefixes of {@link #SUMMARY_PREFIX}. */
+        SUMMARY_ONLY_AGGREGATE(Topology.FULL_MESH);
 
         final NetworkSpec spec;
         final String labOptions;
@@ -86,6 +93,7 @@ class DifferentialTest {
 
     private RouterLab lab;
     private int routerCount;
+    private boolean hasStaleRoutes;
     private final Random random = new Random(SEED);
     private final Random tieFreeRandom = new Random(~SEED);
     private final List<AutoCloseable> resources = new ArrayList<>();
@@ -113,6 +121,7 @@ class DifferentialTest {
     @EnumSource
     void routesAsIfTheLeaksWereNeverAnnounced(Scenario scenario, @TempDir Path directory) throws Exception {
         routerCount = scenario.spec.topology().routerCount;
+        hasStaleRoutes = scenario == Scenario.STALE_ROUTES;
         lab = addResource(new RouterLab(directory, scenario.labOptions));
         List<String> hostNames = lab.findHostNames(64510);
         boolean hasStandby = hostNames.size() > 1;
@@ -125,6 +134,9 @@ class DifferentialTest {
             references.put(kind, addResource(new BorderNetwork(directory, kind, plainSpec)));
         }
         Parallel.runForEach(listAllNetworks(), network -> network.start(lab));
+        if (scenario == Scenario.SUMMARY_ONLY_AGGREGATE) {
+            Parallel.runForEach(listAllNetworks(), DifferentialTest::addSummaryOnlyAggregate);
+        }
         boolean isHealthy = true;
         for (int step = 0; step < scenario.faults.size(); step++) {
             String fault = scenario.faults.get(step);
@@ -163,6 +175,16 @@ class DifferentialTest {
         }
     }
 
+    private static void addSummaryOnlyAggregate(BorderNetwork network) throws IOException {
+        if (network.routers.get(0) instanceof FrrRouter router) {
+            router.namespace.runScript(router.formatShellScript(
+                    "configure",
+                    "router bgp",
+                    "address-family ipv4 unicast",
+                    "aggregate-address " + SUMMARY_PREFIX + " summary-only"));
+        }
+    }
+
     private List<BorderNetwork> listAllNetworks() {
         return Stream.concat(networks.values().stream(), references.values().stream())
                 .toList();
@@ -182,6 +204,9 @@ class DifferentialTest {
         boolean isLeak = random.nextInt(5) == 0;
         String prepends = random.nextInt(3) == 0 ? " " + getFirstAsn(neighbor) : "";
         String statements = random.nextInt(12) == 0 ? Announcement.NO_ADVERTISE : "";
+        if (hasStaleRoutes && routerIndex == 0 && neighbor.ordinal() == number % Neighbor.SHIPPED.size()) {
+            statements += "bgp_community.add((65535, 6));";
+        }
         // Where routes of several ASes tie, MED makes a router's choice depend on their order, even without hopproof.
         boolean hasDiscriminator = random.nextInt(3) == 0 && (isTieFree || neighbor == Neighbor.PROVIDER);
         Announcement announcement = new Announcement(

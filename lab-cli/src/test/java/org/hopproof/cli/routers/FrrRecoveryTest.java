@@ -107,6 +107,35 @@ class FrrRecoveryTest extends BorderNetworkTestBase {
         waitForExpectedState();
     }
 
+    @Test
+    void announcesAnAsSetAggregateWithoutItsRouteMapAndNotTheRejectionInside() throws IOException {
+        String aggregate = "10.201.0.0/16";
+        configureRouter(
+                0, "router bgp 64510", "address-family ipv4 unicast", "aggregate-address " + aggregate + " as-set");
+        List<String> validPrefixes = List.of("10.201.1.0/24");
+        List<String> leakedPrefixes = List.of("10.201.2.0/24");
+        announce(validPrefixes, 0, PEER, "64501 64500");
+        expectRoute(validPrefixes, PEER, "64501 64500");
+        checkRoutes();
+        announce(leakedPrefixes, 0, CUSTOMER, LEAK);
+        sendAnnouncements();
+        waitForNodeRoutes(leakedPrefixes);
+        expectNoRoute(leakedPrefixes);
+        expected.put(aggregate + " to " + Neighbor.LINK_LOCAL_CUSTOMER.getLinkName(0), "64510 {64500 64501 64502}");
+        waitForExpectedState();
+    }
+
+    @Test
+    void installsNoRouteInsideTheNodesSubnet() throws IOException {
+        String nodePrefix = "192.0.2.0/30";
+        announce(List.of(nodePrefix), 0, PEER, "64501 64500");
+        expected.put(nodePrefix + " to " + CUSTOMER.getLinkName(0), "64510 64501 64500");
+        checkRoutes();
+        announceValidRoutes();
+        expected.put(nodePrefix + " at 0", ABSENT);
+        checkRoutes();
+    }
+
     /** Runs last, because it leaves sessions disabled. */
     @Test
     @Order(Integer.MAX_VALUE)

@@ -23,6 +23,7 @@ final class Alternatives {
             int index,
             boolean isUnresolvable,
             boolean isStale,
+            boolean hasGracefulShutdown,
             boolean isInternal,
             boolean isReflected,
             boolean isFromRouteServer,
@@ -42,10 +43,11 @@ final class Alternatives {
     private Alternatives() {}
 
     /** Returns the routes to return, ordered by next hop, which stands in for the neighbor's unknown router id. */
-    static List<Alternative> selectRoutes(List<Alternative> routes) {
-        if (routes.size() < 2) {
-            return routes;
+    static List<Alternative> selectRoutes(List<Alternative> candidates) {
+        if (candidates.size() < 2) {
+            return candidates;
         }
+        List<Alternative> routes = removeDrainedRoutes(candidates);
         Alternative best = Collections.min(routes, BEST_FIRST);
         Map<Integer, Long> lowestDiscriminators = new HashMap<>();
         for (Alternative route : routes) {
@@ -68,5 +70,18 @@ final class Alternatives {
                 && route.firstAsn == first.firstAsn
                 && route.isFromRouteServer != first.isFromRouteServer);
         return selected;
+    }
+
+    /**
+     * FRR in graceful shutdown (RFC 8326) gives its eBGP routes that community and the local preference 0. It prefers an
+     * iBGP route without the community, but sends the node every route with the local preference 0.
+     */
+    private static List<Alternative> removeDrainedRoutes(List<Alternative> routes) {
+        boolean hasOtherExit = routes.stream()
+                .anyMatch(route ->
+                        route.isInternal && !route.hasGracefulShutdown && !route.isStale && !route.isUnresolvable);
+        return hasOtherExit && routes.stream().allMatch(route -> route.localPreference == 0)
+                ? routes.stream().filter(route -> !route.hasGracefulShutdown).toList()
+                : routes;
     }
 }

@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 final class AttributeEncoder {
     private static final int DEFAULT_LOCAL_PREF = 100;
     private static final int NO_ADVERTISE = 0xFFFFFF02;
+    private static final int GRACEFUL_SHUTDOWN = 0xFFFF0000;
     private static final int LLGR_STALE = 0xFFFF0006;
 
     /** 240.0.0.0, from a reserved range in which no router has its id. */
@@ -64,11 +65,40 @@ final class AttributeEncoder {
         return false;
     }
 
-    /** Returns the cluster id with which the router reflected a route, or 0 if it did not. */
-    int readRouterClusterId(PathAttributes attributes) {
+    /** Returns the cluster id with which the router reflected a route above its originator's id, or 0 if it did not. */
+    long readReflection(PathAttributes attributes) {
         return attributes.contains(AttributeType.CLUSTER_LIST)
-                ? attributes.getValue(AttributeType.CLUSTER_LIST, clusterList).readInt()
+                ? readUnsignedInt(attributes, AttributeType.CLUSTER_LIST, 0) << Integer.SIZE
+                        | readUnsignedInt(attributes, AttributeType.ORIGINATOR_ID, 0)
                 : 0;
+    }
+
+    /** Returns the cluster id with which FRR relayed a rejection, or 0 for BIRD, whose configuration keeps NO_ADVERTISE. */
+    int readFrrClusterId(PathAttributes rejection) {
+        return containsValue(rejection, AttributeType.COMMUNITIES, NO_ADVERTISE)
+                ? 0
+                : (int) readUnsignedInt(rejection, AttributeType.CLUSTER_LIST, 0);
+    }
+
+    /** Returns 0 for a route that the router did not learn over iBGP. */
+    int readOriginatorId(ReceivedAttributes received) {
+        return (int) readUnsignedInt(parseAttributes(received), AttributeType.ORIGINATOR_ID, 0);
+    }
+
+    /** Returns whether the AGGREGATOR attribute, which a neighbor can forge, has the router's id. */
+    boolean isAggregatedByRouter(PathAttributes attributes) {
+        return attributes.contains(AttributeType.AGGREGATOR)
+                && attributes.getValue(AttributeType.AGGREGATOR, value).getRemaining() == Long.BYTES
+                && (int) value.readLong() == ~clusterId;
+    }
+
+    /** Returns whether an eBGP route without an alias has a next hop that FRR may resolve only by its link-local half. */
+    boolean hasOffLinkNextHop(ReceivedAttributes received) {
+        return !isReflected(parseAttributes(received))
+                && !parser.hasConfederationSegment()
+                && RouterCommunities.hasProperty(parser.getRoute(), asn, RouterCommunities.OFF_LINK_PROPERTY)
+                && RouterCommunities.findValue(parser.getRoute(), asn, RouterCommunities.ALIAS_FUNCTION)
+                        == RouterCommunities.NO_VALUE;
     }
 
     /** Returns a hash of the AS path that is the same on every node and in every version. */
@@ -105,6 +135,10 @@ final class AttributeEncoder {
                 ? RouterCommunities.NO_VALUE
                 : RouterCommunities.findValue(route, asn, RouterCommunities.ALIAS_FUNCTION);
         byte[] nextHop = nextHops.findForwardingNextHop(received.copyNextHop(), alias);
+        if (nextHop == null && isInternal) {
+            nextHop = nextHops.findForwardingNextHop(
+                    received.copyNextHop(), RouterCommunities.findInternalAlias(route, asn));
+        }
         // An eBGP route with an IPv4-mapped next hop is forwarded on its link-local one, which the copy would lack.
         if (nextHop == null || (!isInternal && NextHops.isIpv4Mapped(nextHop))) {
             return null;
@@ -114,6 +148,7 @@ final class AttributeEncoder {
                 RouterCommunities.hasProperty(route, asn, RouterCommunities.UNREACHABLE_PROPERTY),
                 RouterCommunities.hasProperty(route, asn, RouterCommunities.STALE_PROPERTY)
                         || containsValue(attributes, AttributeType.COMMUNITIES, LLGR_STALE),
+                containsValue(attributes, AttributeType.COMMUNITIES, GRACEFUL_SHUTDOWN),
                 isInternal,
                 isReflected(attributes),
                 PeeringRoles.decodeRole((int) RouterCommunities.findValue(route, asn, RouterCommunities.ROLE_FUNCTION))
@@ -179,7 +214,8 @@ final class AttributeEncoder {
      * Returns the attributes of a rejection. They copy only the MED of what the neighbor chose, so no
      * route can be built whose rejection is too long or is dropped, and no export policy can announce them.
      */
-    ReceivedAttributes encodeRejection(ReceivedAttributes rejected, byte[] nextHop, int pathHash) {
+    ReceivedAttributes encodeRejection(
+            ReceivedAttributes rejected, byte[] nextHop, int pathHash, boolean isInsideAggregate) {
         PathAttributes attributes = parseAttributes(rejected);
         UpdateWriter.writeAttributeHeader(output.clear(), AttributeType.ORIGIN, 1);
         output.writeByte(0);
@@ -192,7 +228,12 @@ final class AttributeEncoder {
         writeIntAttribute(AttributeType.LOCAL_PREF, 0);
         writeIntAttribute(AttributeType.COMMUNITIES, NO_ADVERTISE);
         writeIntAttribute(AttributeType.CLUSTER_LIST, clusterId);
-        UpdateWriter.writeAttributeHeader(output, AttributeType.LARGE_COMMUNITY, 2 * 12);
+        UpdateWriter.writeAttributeHeader(output, AttributeType.LARGE_COMMUNITY, (isInsideAggregate ? 3 : 2) * 12);
+        if (isInsideAggregate) {
+            output.writeInt(asn)
+                    .writeInt(RouterCommunities.PROPERTY_FUNCTION)
+                    .writeInt(RouterCommunities.INSIDE_AGGREGATE_PROPERTY);
+        }
         output.writeInt(asn).writeInt(Rejections.REJECTED_PATH_FUNCTION).writeInt(pathHash);
         output.writeInt(asn).writeInt(RouterCommunities.VERDICT_FUNCTION).writeInt(0);
         return finishEntry(nextHop);

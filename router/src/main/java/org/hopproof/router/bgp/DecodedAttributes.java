@@ -3,6 +3,7 @@ package org.hopproof.router.bgp;
 import static org.hopproof.core.HashSlots.ABSENT;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
 import org.hopproof.core.crypto.SecretHash;
 import org.hopproof.formats.bgp.ByteWriter;
@@ -20,7 +21,7 @@ final class DecodedAttributes {
 
     private final IntArrayList hashes = new IntArrayList();
     private final IntArrayList guessedIds = new IntArrayList();
-    private final IntArrayList clusterIds = new IntArrayList();
+    private final LongArrayList reflections = new LongArrayList();
 
     /** The positions of the entries that the table lacked. */
     private final IntArrayList newPositions = new IntArrayList();
@@ -35,7 +36,7 @@ final class DecodedAttributes {
     void clear(int expectedCount) {
         hashes.clear();
         guessedIds.clear();
-        clusterIds.clear();
+        reflections.clear();
         newPositions.clear();
         // A new array is in the young generation, where a store needs no memory fence.
         entries = new byte[expectedCount][];
@@ -46,13 +47,13 @@ final class DecodedAttributes {
      * Returns the position of the entry that was just written.
      *
      * @param contentHash stands for the bytes of {@link #output} from {@code hashedStart} to {@code hashedEnd}
-     * @param clusterId the cluster id with which the router reflected the route, or 0
+     * @param reflection from {@link AttributeEncoder#readReflection}
      */
-    int finishEntry(long contentHash, int hashedStart, int hashedEnd, int clusterId) {
+    int finishEntry(long contentHash, int hashedStart, int hashedEnd, long reflection) {
         long hash = output.addToHash(contentHash, offsets.topInt(), hashedStart);
         hashes.add((int) SecretHash.finishHash(output.addToHash(hash, hashedEnd, output.getLength())));
         offsets.add(output.getLength());
-        clusterIds.add(clusterId);
+        reflections.add(reflection);
         return hashes.size() - 1;
     }
 
@@ -117,7 +118,7 @@ final class DecodedAttributes {
         return id;
     }
 
-    int getClusterId(int position) {
-        return clusterIds.getInt(position);
+    long getReflection(int position) {
+        return reflections.getLong(position);
     }
 }

@@ -44,10 +44,16 @@ final class NextHops {
         }
         byte[] address = received.length > IPV6_LENGTH ? Arrays.copyOf(received, IPV6_LENGTH) : received;
         boolean isLinkLocal = address.length == IPV6_LENGTH && address[0] == (byte) 0xFE && (address[1] & 0xC0) == 0x80;
-        boolean isUnspecified = Arrays.equals(address, new byte[address.length])
-                || Arrays.equals(address, IPV4_DUMMY)
-                || Arrays.equals(address, IPV6_DISCARD);
-        return isLinkLocal || isUnspecified || Arrays.equals(mapToIpv6(address), routerAddress) ? null : address;
+        return isLinkLocal || isUnspecified(address) || Arrays.equals(mapToIpv6(address), routerAddress)
+                ? null
+                : address;
+    }
+
+    /** Returns whether {@code nextHop} stands for no address, as that of a route which the router originates. */
+    static boolean isUnspecified(byte[] nextHop) {
+        return Arrays.equals(nextHop, new byte[nextHop.length])
+                || Arrays.equals(nextHop, IPV4_DUMMY)
+                || Arrays.equals(nextHop, IPV6_DISCARD);
     }
 
     /** Returns whether {@code nextHop} is an IPv4-mapped IPv6 address, which no kernel route can have as its gateway. */
@@ -71,6 +77,18 @@ final class NextHops {
             return forwarding;
         }
         return family == Family.IPV4 ? ownAddress : mapToIpv6(ownAddress);
+    }
+
+    /**
+     * Returns the next hop of a second rejection, or null if one is enough. Behind a TCP forwarder to a loopback listener,
+     * FRR may lack a route to the dummy address or to the leak's next hop, so it gets a rejection with each.
+     */
+    byte @Nullable [] findSecondRejectionNextHop(Family family, byte[] received) {
+        byte[] forwarding = findForwardingNextHop(received, RouterCommunities.NO_VALUE);
+        if (forwarding == null || !nodeAddress.isLoopbackAddress()) {
+            return null;
+        }
+        return family == Family.IPV4 ? forwarding : mapToIpv6(IPV4_DUMMY);
     }
 
     private static byte[] mapToIpv6(byte[] address) {

@@ -2,12 +2,15 @@ package org.hopproof.router.bgp;
 
 import static org.hopproof.router.session.PrefixIndex.ABSENT;
 
+import io.netty.util.NetUtil;
 import it.unimi.dsi.fastutil.ints.IntArrayFIFOQueue;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.function.IntPredicate;
+import java.util.function.Predicate;
 import org.hopproof.core.path.Update;
 import org.hopproof.formats.bgp.Family;
 import org.hopproof.formats.text.PrefixText;
@@ -42,7 +45,15 @@ final class ReturnedRoutes {
     /** On one rejected route of each prefix that {@link #limit} counts. */
     private static final byte UNROUTED = 8;
 
+    /** Distinguishes the path identifier of a second rejection. Routers count theirs up from 0. */
+    private static final int SECOND_REJECTION_BIT = Integer.MIN_VALUE;
+
     final UnroutedPrefixLimit limit;
+    private final InheritingAggregates aggregates = new InheritingAggregates();
+
+    /** The routes for which the router holds a rejection with {@link NextHops#findSecondRejectionNextHop}. */
+    private final BitSet secondRejectionIndices = new BitSet();
+
     private final DeferredPrefixes deferredPrefixes;
     private final IntArrayList foreignPathHashes = new IntArrayList();
     private final CandidateRoutes routes;
@@ -100,6 +111,24 @@ final class ReturnedRoutes {
         }
     }
 
+    /** Handles a route with the router's id as its aggregator. A neighbor's route has a next hop. */
+    void onAggregate(int index) {
+        Update aggregate = new Update();
+        routes.prefixes.readPrefix(index, aggregate);
+        if (NextHops.isUnspecified(routes.getAttributes(index).copyNextHop()) && aggregates.addPrefix(aggregate)) {
+            outdateReturnedRoutes(aggregates::coversPrefix);
+        }
+    }
+
+    /** Queues {@code changedPrefix} if it has a rejected route. */
+    void enqueuePrefix(Update changedPrefix) {
+        int firstIndex = routes.prefixes.findPrefix(changedPrefix);
+        int rejectedIndex = firstIndex == ABSENT ? ABSENT : findRejectedSibling(firstIndex);
+        if (sender != null && rejectedIndex != ABSENT) {
+            enqueueRoute(rejectedIndex);
+        }
+    }
+
     private void onDeferralTimeout(IntArrayList indices) {
         if (sender != null) {
             indices.forEach((int index) -> enqueueRoute(index));
@@ -123,7 +152,14 @@ final class ReturnedRoutes {
         if (limit.isExceeded() && isUnrouted(index)) {
             return Action.OVER_LIMIT;
         }
-        return routes.router.isReportOnly() ? Action.WOULD_REJECT : Action.REJECTED;
+        Update listedPrefix = new Update();
+        routes.prefixes.readPrefix(index, listedPrefix);
+        return isEnforcing(listedPrefix) ? Action.REJECTED : Action.WOULD_REJECT;
+    }
+
+    private boolean isEnforcing(Update leakedPrefix) {
+        return !routes.router.isReportOnly()
+                && ((sender != null && sender.isStrict) || !routes.router.mustKeepLeak(leakedPrefix));
     }
 
     /** Returns whether its rejections leave the prefix of {@code firstIndex} without a route. */
@@ -158,6 +194,7 @@ final class ReturnedRoutes {
             }
         }
         sendQueue.clear();
+        secondRejectionIndices.clear();
         deferredPrefixes.clear();
         limit.clear();
         sender = newSender;
@@ -174,12 +211,20 @@ final class ReturnedRoutes {
             refreshedFamilies |= family.getMask();
             sender.writeRefreshMarker(family.getMask(), OutputBatch.BEGIN_OF_REFRESH);
         }
+        outdateReturnedRoutes(returnedPrefix -> true);
+        sendQueuedRoutes();
+    }
+
+    private void outdateReturnedRoutes(Predicate<Update> prefixFilter) {
+        Update returnedPrefix = new Update();
         for (int index = 0; index < returnedStates.length; index++) {
             if (returnedStates[index] != NOT_RETURNED) {
-                onRouteChange(index);
+                routes.prefixes.readPrefix(index, returnedPrefix);
+                if (prefixFilter.test(returnedPrefix)) {
+                    onRouteChange(index);
+                }
             }
         }
-        sendQueuedRoutes();
     }
 
     void close() {
@@ -208,7 +253,7 @@ final class ReturnedRoutes {
         return rejectedIndex;
     }
 
-    private void enqueueAllRoutes() {
+    void enqueueAllRoutes() {
         for (int index = 0; sender != null && index < routes.getCapacity(); index++) {
             if (sender.isStrict ? hasVerdict(index) : routes.isRejected(index)) {
                 enqueueRoute(index);
@@ -319,7 +364,7 @@ final class ReturnedRoutes {
     private void sendPrefix(int firstIndex, VerdictSender target) {
         boolean wasUnrouted = loadSiblings(firstIndex);
         int rejectedIndex = findRejectedSibling(firstIndex);
-        boolean isEnforced = rejectedIndex != ABSENT && !routes.router.isReportOnly();
+        boolean isEnforced = rejectedIndex != ABSENT && isEnforcing(prefix);
         List<Alternative> alternatives = List.of();
         if (rejectedIndex != ABSENT) {
             alternatives = target.isStrict ? List.of() : findAlternatives(target);
@@ -403,10 +448,19 @@ final class ReturnedRoutes {
                     && (foreignPathHashes.isEmpty() || !foreignPathHashes.contains(routes.getPathHash(index)))) {
                 Alternative alternative =
                         routes.encoder.createAlternative(index, routes.getAttributes(index), target.nextHops);
-                if (alternative != null) {
-                    alternatives.add(alternative);
-                } else {
-                    logUnreturnedRoute("iBGP cannot carry its next hop; give the neighbor a next hop alias");
+                if (alternative == null) {
+                    logUnreturnedRoute("iBGP cannot carry its next hop; give the "
+                            + (routes.readOriginatorId(index) == 0
+                                    ? "neighbor a next hop alias"
+                                    : "iBGP session a next hop alias, with the community 7909:(1000 + alias)"));
+                    continue;
+                }
+                alternatives.add(alternative);
+                if (routes.encoder.hasOffLinkNextHop(routes.getAttributes(index))) {
+                    connection.logWarning("a route for " + PrefixText.format(prefix) + " has the next hop "
+                            + NetUtil.bytesToIpAddress(alternative.nextHop())
+                            + ", which is outside HOPPROOF-LINKS-IPV6;"
+                            + " unless FRR has a route to it, give the neighbor a next hop alias");
                 }
             }
         }
@@ -477,6 +531,9 @@ final class ReturnedRoutes {
         }
         if (target.writeAnnouncement(prefix, routes.prefixes.getPathId(index), (byte) state, entry, attributeLength)) {
             returnedStates[index] = state;
+            if (!RouteVerdict.isRejected((byte) state)) {
+                withdrawSecondRejection(index, target);
+            }
         } else {
             logUnreturnedRoute(
                     attributeLength + " bytes of attributes exceed the message length limit; enable extended messages");
@@ -487,12 +544,36 @@ final class ReturnedRoutes {
     private void sendRejection(int index, VerdictSender target) {
         int code = routes.getVerdictCode(index);
         if (returnedStates[index] != code) {
-            byte[] nextHop = target.nextHops.getRejectionNextHop(
-                    Family.ofIpVersion(prefix.ipVersion),
-                    routes.getAttributes(index).copyNextHop());
+            Family family = Family.ofIpVersion(prefix.ipVersion);
+            byte[] received = routes.getAttributes(index).copyNextHop();
             ReceivedAttributes rejection =
-                    routes.encoder.encodeRejection(routes.getAttributes(index), nextHop, routes.getPathHash(index));
+                    encodeRejection(index, target.nextHops.getRejectionNextHop(family, received));
             sendRoute(index, rejection.entry, rejection.getLength(), code, target);
+            byte[] secondNextHop =
+                    target.resolvesRejections ? target.nextHops.findSecondRejectionNextHop(family, received) : null;
+            if (secondNextHop == null) {
+                withdrawSecondRejection(index, target);
+            } else {
+                rejection = encodeRejection(index, secondNextHop);
+                target.writeAnnouncement(prefix, getSecondPathId(index), code, rejection.entry, rejection.getLength());
+                secondRejectionIndices.set(index);
+            }
+        }
+    }
+
+    private ReceivedAttributes encodeRejection(int index, byte[] nextHop) {
+        return routes.encoder.encodeRejection(
+                routes.getAttributes(index), nextHop, routes.getPathHash(index), aggregates.coversPrefix(prefix));
+    }
+
+    private int getSecondPathId(int index) {
+        return routes.prefixes.getPathId(index) ^ SECOND_REJECTION_BIT;
+    }
+
+    private void withdrawSecondRejection(int index, VerdictSender target) {
+        if (secondRejectionIndices.get(index)) {
+            secondRejectionIndices.clear(index);
+            target.writeWithdrawal(prefix, getSecondPathId(index));
         }
     }
 
@@ -500,6 +581,7 @@ final class ReturnedRoutes {
         if (returnedStates[index] != NOT_RETURNED) {
             returnedStates[index] = NOT_RETURNED;
             target.writeWithdrawal(prefix, routes.prefixes.getPathId(index));
+            withdrawSecondRejection(index, target);
         }
     }
 

@@ -12,7 +12,7 @@ public final class RouterCommunities {
     public static final int VERDICT_FUNCTION = 7908;
 
     /** {@code asn:7909:code} states a property that the router cannot otherwise send to the node. */
-    private static final int PROPERTY_FUNCTION = 7909;
+    static final int PROPERTY_FUNCTION = 7909;
 
     /** BIRD has not resolved the next hop, or a filter has made the route unreachable. It ranks both last. */
     static final int UNREACHABLE_PROPERTY = 4;
@@ -22,6 +22,18 @@ public final class RouterCommunities {
 
     /** The network originates the route as an aggregate, so its AS path only lists the ASNs of other routes. */
     static final int AGGREGATE_PROPERTY = 7;
+
+    /** From the node: the rejection lies inside one of the {@link InheritingAggregates}. */
+    static final int INSIDE_AGGREGATE_PROPERTY = 8;
+
+    /** The route's global IPv6 next hop is outside the subnets of FRR's eBGP links. */
+    static final int OFF_LINK_PROPERTY = 9;
+
+    /**
+     * The properties above this one, up to twice its value, name the next hop alias of an iBGP session. Unlike {@link
+     * #ALIAS_FUNCTION} they are set by no configuration that passes them on to another router.
+     */
+    private static final int INTERNAL_ALIAS_BASE = 1000;
 
     /** {@code asn:9234:number} is the neighbor's role. The router may attach it and the next two on import. */
     public static final int ROLE_FUNCTION = 9234;
@@ -105,6 +117,23 @@ public final class RouterCommunities {
             }
         }
         return matchCount == 1 ? value : NO_VALUE;
+    }
+
+    /** Returns the number of an iBGP session's next hop alias, or {@link #NO_VALUE} unless there is exactly one. */
+    static long findInternalAlias(Update route, int asn) {
+        long alias = NO_VALUE;
+        int matchCount = 0;
+        for (int offset = 0; offset < 3 * route.communityCount; offset += 3) {
+            int property = route.communities[offset + 2];
+            if (route.communities[offset] == asn
+                    && route.communities[offset + 1] == PROPERTY_FUNCTION
+                    && property > INTERNAL_ALIAS_BASE
+                    && property < 2 * INTERNAL_ALIAS_BASE) {
+                alias = (long) property - INTERNAL_ALIAS_BASE;
+                matchCount++;
+            }
+        }
+        return matchCount == 1 ? alias : NO_VALUE;
     }
 
     static boolean hasProperty(Update route, int asn, int property) {

@@ -20,6 +20,9 @@ final class VerdictSender {
     /** Whether the session only receives, and so gets every route with its verdict. */
     final boolean isStrict;
 
+    /** Whether the router may be FRR, which selects a rejection only if its next hop resolves. BIRD's filter sets the destination. */
+    final boolean resolvesRejections;
+
     private final RouterConnection connection;
     private final Channel channel;
     private final Runnable writeListener;
@@ -44,6 +47,7 @@ final class VerdictSender {
         channel = connection.getChannel();
         this.nextHops = nextHops;
         isStrict = (routerOpen.addPathSendFamilies & routerOpen.families) == 0;
+        resolvesRejections = routerOpen.hasHostname && !isStrict;
         families = routerOpen.families & routerOpen.addPathReceiveFamilies;
         endOfRibFamilies = routerOpen.sendsEndOfRib ? families : 0;
         enhancedRefreshFamilies = routerOpen.hasEnhancedRouteRefresh ? families : 0;

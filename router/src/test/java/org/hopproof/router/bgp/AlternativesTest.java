@@ -4,9 +4,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.hopproof.formats.bgp.TestMessages.*;
 
 import java.net.InetAddress;
+import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Queue;
 import org.hopproof.formats.bgp.Family;
+import org.hopproof.formats.bgp.OpenMessage;
 import org.junit.jupiter.api.Test;
+import org.slf4j.event.Level;
+import org.slf4j.event.SubstituteLoggingEvent;
+import org.slf4j.helpers.SubstituteLogger;
 
 class AlternativesTest extends BgpSessionTestBase {
     private static final String UNREACHABLE = encodeCommunities(ASN, 7909, 4);
@@ -125,5 +132,84 @@ class AlternativesTest extends BgpSessionTestBase {
         byte[] received = decodeHex("20010db8" + "00".repeat(11) + "01");
         NextHops nextHops = new NextHops(InetAddress.getLoopbackAddress(), InetAddress.getLoopbackAddress());
         assertThat(nextHops.getRejectionNextHop(Family.IPV6, received)).isEqualTo(received);
+    }
+
+    @Test
+    void aLoopbackListenerSendsARejectionWithEachNextHopAndWithdrawsBoth() {
+        OpenMessage open = createOpen(ASN, ALL, ALL);
+        open.hasHostname = true;
+        TestRouter router = new TestRouter(new BgpSession(settings, configuredRouter, state), "127.0.0.1");
+        exchange(router, encodeOpen(open) + KEEPALIVE);
+        String secondId = Integer.toString(6 ^ Integer.MIN_VALUE);
+        assertThat(exchange(router, LEAK)).containsExactly(REJECTION, REJECTION.replace("+6", "+" + secondId));
+        assertThat(router.receivedHex).contains("400304c0000008", NEXT_HOP.replace(" ", ""));
+        assertThat(exchange(router, encodeWithdrawal(6)))
+                .containsExactly("-6 192.0.2.0/24", "-" + secondId + " 192.0.2.0/24");
+
+        exchange(router, LEAK + encodeRoute(7, encodePath(LEAKER)));
+        assertThat(exchange(router, encodeRoute(6, encodePath(7))))
+                .endsWith("+6 192.0.2.0/24 7 [64510, 7908, 5]", "-" + secondId + " 192.0.2.0/24");
+
+        exchange(router, encodeUpdate("", encodePath(LEAKER) + encodeIpv6Announcement("00000001" + IPV6_PREFIX), ""));
+        assertThat(router.receivedHex).contains("00".repeat(10) + "ffffc0000008", IPV6_NEXT_HOP.replace(" ", ""));
+    }
+
+    @Test
+    void anIbgpRouteWithoutAUsableNextHopTakesItsSessionsAlias() {
+        String attributes = ORIGIN
+                + encodeAttribute(0x40, 2, encodeSegment(2, 7))
+                + REFLECTION
+                + encodeCommunities(ASN, 7909, 1007);
+        TestRouter router = establish(ALL, ALL);
+        assertThat(exchange(router, encodeRoute(1, attributes + NEXT_HOP) + LEAK))
+                .hasSize(2);
+        assertThat(router.receivedHex).doesNotContain("fd007908");
+        assertThat(exchange(router, encodeRoute(1, attributes + encodeAttribute(0x40, 3, "c0000008"))))
+                .containsExactly("+1 192.0.2.0/24 7 [64510, 7909, 1007, 64510, 7908, 6]");
+        assertThat(router.receivedHex).contains("fd007908" + "00".repeat(11) + "07");
+    }
+
+    private static String encodeAggregate(String nextHop) {
+        return encodeUpdate(
+                "",
+                ORIGIN
+                        + encodeAttribute(0x40, 2, encodeSegment(2, 7))
+                        + encodeAttribute(0x40, 3, nextHop)
+                        + encodeAttribute(0xC0, 7, encodeInts(ASN, 0x0A000001)),
+                "00000001 10c000");
+    }
+
+    @Test
+    void aRejectionInsideTheRoutersOwnAggregateIsMarked() {
+        TestRouter router = establish(ALL, ALL);
+        assertThat(exchange(router, LEAK + encodeAggregate("c6336401"))).containsExactly(REJECTION);
+        assertThat(exchange(router, encodeAggregate("c0000008")))
+                .containsExactly("+6 192.0.2.0/24 [64510, 7909, 8, 64510, 7908, 2]");
+        assertThat(exchange(router, encodeUpdate("", encodePath(LEAKER), "00000007" + OTHER_PREFIX)))
+                .containsExactly("+7 203.0.113.0/24 [64510, 7908, 2]");
+    }
+
+    @Test
+    void warnsOfACopyWhoseNextHopIsOffTheLinks() {
+        Queue<SubstituteLoggingEvent> events = new ArrayDeque<>();
+        verifier.log = new SubstituteLogger("router", events, false);
+        configuredRouter = verifier.createRouter(settings, memory);
+        String attributes = encodePath(7) + encodeCommunities(ASN, 7909, 9);
+        TestRouter router = establish(ALL, ALL);
+        exchange(router, encodeRoute(1, attributes + REFLECTION) + LEAK);
+        assertThat(events).noneMatch(event -> event.getLevel() == Level.WARN);
+        exchange(router, encodeRoute(1, attributes));
+        assertThat(events)
+                .anyMatch(event -> Arrays.toString(event.getArgumentArray()).contains("next hop alias"));
+    }
+
+    @Test
+    void aRouterInGracefulShutdownGetsAnotherRoutersRoute() {
+        String preference = encodeAttribute(0x40, 5, encodeInts(0));
+        String drained = preference + encodeAttribute(0xC0, 8, "ffff0000");
+        assertThat(listCopies(encodePath(7) + drained, encodePath(8, 7) + preference + REFLECTION))
+                .containsExactly("+2");
+        assertThat(listCopies(encodePath(7) + drained, encodePath(8) + drained + REFLECTION))
+                .containsExactly("+1");
     }
 }

@@ -19,7 +19,7 @@ import org.hopproof.core.path.Update;
 import org.hopproof.formats.bgp.*;
 import org.hopproof.formats.text.PrefixText;
 
-/** The router's end of a session with a node at 192.0.2.2. */
+/** The router's end of a session with a node, by default at 192.0.2.2. */
 final class TestRouter {
     final EmbeddedChannel channel;
 
@@ -27,10 +27,14 @@ final class TestRouter {
     String receivedHex = "";
 
     TestRouter(BgpSession session) {
+        this(session, "192.0.2.2");
+    }
+
+    TestRouter(BgpSession session, String nodeAddress) {
         channel = new EmbeddedChannel(session.getChannelHandler()) {
             @Override
             protected SocketAddress localAddress0() {
-                return new InetSocketAddress(NetUtil.createInetAddressFromIpAddressString("192.0.2.2"), 1790);
+                return new InetSocketAddress(NetUtil.createInetAddressFromIpAddressString(nodeAddress), 1790);
             }
         };
     }
