@@ -1,6 +1,6 @@
 # Over BMP, a router that omits ADD-PATH identifiers causes missing and stale leaks (partly open)
 
-A model found it while testing 72a28ff1 with GoBGP 3.10, which omits the identifiers from a session's first table and sends them in later updates. FRR 8 always omits them.
+A model found it while testing 72a28ff1 with GoBGP 3.10, which omits the identifiers from a session's first table and sends them in later updates. FRR 8.4.4 and 10.3 always omit them.
 
 **Cause.** The node stored such routes under identifier 0, so they replaced each other and no later withdrawal matched.
 
@@ -11,8 +11,8 @@ So GoBGP's leaks are no longer missing after a reconnection. The cost was not me
 
 | Case | Effect | Why no fix |
 |---|---|---|
-| GoBGP withdraws one of several paths of its first table, or replaces one | A leak can stay listed until the next session | The identifier was never stated. Closing the session gives an exact table, but GoBGP reconnects only when it next has an update, and all leaks are missing until then |
-| FRR 8, with several paths | The node has only the last one reported | Its updates carry only a peer's first path, and a replacement looks like a second path. The node recognizes FRR by its Initiation message, and keeps no further path |
+| GoBGP withdraws one of several paths of its first table, or replaces one | A leak can stay listed until the next session | The identifier was never stated, so a replacement has the same bytes as a second path; taking it for one would hide a present leak. Closing the session gives an exact table, but GoBGP reconnects only when it next has an update, and all leaks are missing until then |
+| FRR, with several paths | The node has only the last one reported | Its updates (`bmp_wrqueue`) carry only a peer's first path, and a replacement looks like a second path. The node recognizes FRR by its Initiation message, and keeps no further path |
 | A first prefix list that is plausible both with and without identifiers | `PathIdDetector` can misread it | Both routers declare ADD-PATH in Peer Up, and the bytes are a valid message either way |
 
-Test: `BmpSessionTest.aWithdrawalEndsOneOfTwoPathsOfTheFirstTable`.
+Tests: `BmpSessionTest.aWithdrawalEndsOneOfTwoPathsOfTheFirstTable`, `bmp_gobgp_replaced_route.py`, `bmp_frr10_add_path.py`.
