@@ -29,6 +29,7 @@ record NetworkCommands(LoggedNetwork logged, StoredNetwork network, NetworkKeys 
         int asn = network.asn();
         return switch (step) {
             case MOVE_NETWORK -> signMove(host);
+            case REPLACE_HOSTS -> List.of(Commands.bindHost(directory, asn, keys, host, null));
             case ADD_HOST -> List.of(Commands.addHost(directory, asn, keys, host, null));
             case REMOVE_STANDBY -> signRemovals(network.secrets());
             case TAKE_OVER -> List.of(Commands.takeOver(directory, asn, keys, host));

@@ -43,6 +43,8 @@ final class NetworkState {
         WAIT,
         /** Replaces all hosts with this one. */
         MOVE_NETWORK,
+        /** Like {@link #MOVE_NETWORK}, for a host that keeps its own ledger. */
+        REPLACE_HOSTS,
         ADD_HOST,
         REMOVE_STANDBY,
         TAKE_OVER,
@@ -302,7 +304,7 @@ final class NetworkState {
         prover.publish(ProverStatus.of(State.STARTING, 0), null, List.of());
         if (committer != null && secrets.findHostPosition(committer) < 0) {
             // The committer was removed, and so may the hosts be that fill the other slots.
-            return Step.MOVE_NETWORK;
+            return Step.REPLACE_HOSTS;
         }
         return logged.hasEmptySlot() ? Step.ADD_HOST : Step.NONE;
     }

@@ -58,6 +58,9 @@ public final class Prover {
     private volatile boolean isLastChangeReplicated;
     private volatile InSyncStatus inSyncStatus = InSyncStatus.INITIAL;
 
+    /** A version of the secrets with the credentials of the queued requests, which the profiles hold already. */
+    private volatile @Nullable NetworkSecrets queuedSecrets;
+
     /** The secrets that the budget follows. Written under this object's lock. */
     private volatile @Nullable NetworkSecrets appliedSecrets;
 
@@ -108,7 +111,20 @@ public final class Prover {
     /** Returns what {@code credential} permits; null if it is not one of this network, or may have been replaced. */
     public @Nullable Access authenticate(String credential) {
         NetworkSecrets secrets = findCurrentSecrets();
-        return secrets == null ? null : secrets.authenticate(credential);
+        if (secrets == null) {
+            return null;
+        }
+        Access access = secrets.authenticate(credential);
+        NetworkSecrets queued = queuedSecrets;
+        return access == null
+                        && queued != null
+                        && queued.version().sequence() == secrets.version().sequence()
+                ? queued.authenticate(credential)
+                : access;
+    }
+
+    void setQueuedSecrets(NetworkSecrets secrets) {
+        queuedSecrets = secrets;
     }
 
     /** Returns the credential that opens only the host's metrics; null if it may have been replaced. */

@@ -33,10 +33,23 @@ final class StoreRequests {
 
     void setInitialQueue(List<Queued> requests) {
         initialIds = requests.stream().map(Queued::computeId).collect(Collectors.toSet());
+        setQueue(requests);
     }
 
     void setQueue(List<Queued> requests) {
         queue = requests;
+        publishCredentials();
+    }
+
+    /** Has the host accept the new credentials beside the old ones while their requests wait for the log. */
+    private void publishCredentials() {
+        NetworkSecrets secrets = prover.getNetwork().secrets();
+        for (Queued queued : queue) {
+            if (!needsHistory(queued) && !hasRun(queued)) {
+                secrets = queued.request().applyCredentials(secrets);
+            }
+        }
+        prover.setQueuedSecrets(secrets);
     }
 
     boolean isEmpty() {
@@ -49,6 +62,7 @@ final class StoreRequests {
             NetworkHistory history = reader.pollHistory(logged, round);
             loggedSequences = history == null ? null : history.sequences();
         }
+        publishCredentials();
     }
 
     /** Secrets that have passed through a host of version 0.3.0 have lost their request ids. */

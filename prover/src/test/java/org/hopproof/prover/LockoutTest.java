@@ -12,6 +12,7 @@ import org.hopproof.log.directory.Commands;
 import org.hopproof.log.directory.Directory;
 import org.hopproof.net.Fingerprint;
 import org.hopproof.net.Identity;
+import org.hopproof.prover.budget.HostCheckpoint;
 import org.hopproof.prover.store.SecretsRequest;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -52,8 +53,18 @@ class LockoutTest extends StandbyTestBase {
                             null)))
                     .join();
         }
+        long checkpoint = 1000;
+        fixture.log
+                .appendAll(List.of(Commands.checkpointLedger(
+                        fixture.log.getDirectory(), 1, fixture.networks.get(1).keys(), first.fingerprint, checkpoint)))
+                .join();
         second.start();
 
         assertThat(second.getProver(1).setPolicy(withProviders(1, 3))).succeedsWithin(Duration.ofMinutes(1));
+        Directory directory = fixture.log.getDirectory();
+        assertThat(HostCheckpoint.read(directory, directory.findHostIndex(second.fingerprint))
+                        .ledgerCheckpoint())
+                .as("the ledger checkpoint, which must not be the removed host's")
+                .isLessThan(checkpoint);
     }
 }

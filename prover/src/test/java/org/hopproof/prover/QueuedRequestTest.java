@@ -19,6 +19,26 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** A request in the store applies exactly once, whatever the other hosts do. */
 class QueuedRequestTest extends StandbyTestBase {
+    /** The command has replaced the profile, so the operator has no other credential. */
+    @Test
+    void newCredentialWorksWhileItsRequestWaitsForTheLog() throws IOException {
+        String oldCredential = fixture.networks.get(1).operatorCredential();
+        fixture.log.setAvailable(false);
+        try (NodeStore store = NodeStore.open(first.dataDirectory)) {
+            SecretsRequest.Queued queued =
+                    store.addRequest(1, SecretsRequest.replaceCredential(Access.OPERATOR, "queued"));
+            waitUntil(() -> first.getProver(1).authenticate("queued") == Access.OPERATOR);
+            assertThat(first.getProver(1).authenticate(oldCredential)).isEqualTo(Access.OPERATOR);
+            fixture.log.setAvailable(true);
+            waitUntil(() -> !store.hasRequest(queued));
+        }
+        assertThat(first.getProver(1).authenticate(oldCredential)).isNull();
+
+        submitRequest(second, SecretsRequest.replaceCredential(Access.OPERATOR, "later"));
+        first.mirror.syncNow().join();
+        assertThat(first.getProver(1).authenticate("queued")).isNull();
+    }
+
     private static SecretsRequest.Queued queueRequest(TestHost host, SecretsRequest request) throws IOException {
         try (NodeStore store = NodeStore.open(host.dataDirectory)) {
             return store.addRequest(1, request);

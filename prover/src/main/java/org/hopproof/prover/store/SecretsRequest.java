@@ -95,8 +95,7 @@ public record SecretsRequest(Kind kind, byte[] value) {
     /** {@code configuredSettings} are the limits of the host's configuration. */
     public NetworkSecrets applyTo(NetworkSecrets secrets, BudgetSettings configuredSettings) {
         return switch (kind) {
-            case ROUTER_CREDENTIAL -> secrets.withCredentialHashes(value, secrets.operatorCredentialHash());
-            case OPERATOR_CREDENTIAL -> secrets.withCredentialHashes(secrets.routerCredentialHash(), value);
+            case ROUTER_CREDENTIAL, OPERATOR_CREDENTIAL -> applyCredentials(secrets);
             case KEY_ROTATION ->
                 secrets.withKeys(
                         Objects.requireNonNullElse(secrets.nextKeys(), secrets.keys()), NetworkKeys.fromBytes(value));
@@ -106,12 +105,23 @@ public record SecretsRequest(Kind kind, byte[] value) {
                         .filter(host -> !host.fingerprint().equals(Fingerprint.fromBytes(value)))
                         .toList());
             case REVOKE_ALL ->
-                secrets.withCredentialHashes(
-                                Arrays.copyOf(value, Sha256.LENGTH),
-                                Arrays.copyOfRange(value, Sha256.LENGTH, 2 * Sha256.LENGTH))
+                applyCredentials(secrets)
                         .withBudgetState(
                                 BudgetState.decode(secrets.budgetState()).closeAll(configuredSettings))
                         .withHosts(List.of());
+        };
+    }
+
+    /** Returns {@code secrets} with the credentials that this request sets, and without its other effects. */
+    public NetworkSecrets applyCredentials(NetworkSecrets secrets) {
+        return switch (kind) {
+            case ROUTER_CREDENTIAL -> secrets.withCredentialHashes(value, secrets.operatorCredentialHash());
+            case OPERATOR_CREDENTIAL -> secrets.withCredentialHashes(secrets.routerCredentialHash(), value);
+            case REVOKE_ALL ->
+                secrets.withCredentialHashes(
+                        Arrays.copyOf(value, Sha256.LENGTH),
+                        Arrays.copyOfRange(value, Sha256.LENGTH, 2 * Sha256.LENGTH));
+            case KEY_ROTATION, ADD_HOSTS, REMOVE_HOST -> secrets;
         };
     }
 
