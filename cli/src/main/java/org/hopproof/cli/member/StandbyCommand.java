@@ -68,8 +68,9 @@ public final class StandbyCommand {
         }
         try (NodeStore store = files.openStore()) {
             StoredNetwork network = NodeFiles.selectNetwork(store, asnText);
-            HostRecord local = findLocalHost(files, network.secrets(), localAddressText);
-            List<HostRecord> hosts = new ArrayList<>(network.secrets().hosts());
+            NetworkSecrets secrets = applyQueuedRequests(files, store, network);
+            HostRecord local = findLocalHost(files, secrets, localAddressText);
+            List<HostRecord> hosts = new ArrayList<>(secrets.hosts());
             hosts.removeIf(host -> host.fingerprint().equals(local.fingerprint()));
             hosts.add(0, local);
             if (hosts.stream().anyMatch(host -> host.address().equals(address))) {
@@ -89,7 +90,7 @@ public final class StandbyCommand {
                     store,
                     network.asn(),
                     SecretsRequest.addHosts(List.of(local, standby)),
-                    secrets -> secrets.hosts().contains(standby));
+                    applied -> applied.hosts().contains(standby));
             effect.printWarning(report);
             report.printReport(
                     new ChangeReport(
@@ -102,6 +103,18 @@ public final class StandbyCommand {
                             + ", which is secret, to that machine and run there:"
                             + "\n  hopproof standby join --input " + outputFile.getFileName() + " --directory DIR");
         }
+    }
+
+    /** Returns the secrets that the network will have once the node has finished its queue. */
+    private static NetworkSecrets applyQueuedRequests(NodeFiles files, NodeStore store, StoredNetwork network)
+            throws IOException {
+        NetworkSecrets secrets = network.secrets();
+        for (SecretsRequest.Queued queued : store.loadRequests()) {
+            if (queued.asn() == network.asn() && !queued.isIncludedIn(network.secrets())) {
+                secrets = queued.request().applyTo(secrets, files.config().budget);
+            }
+        }
+        return secrets;
     }
 
     private static Address parseHostAddress(String option, String text) {
@@ -121,7 +134,7 @@ public final class StandbyCommand {
         int position = secrets.findHostPosition(fingerprint);
         if (position < 0) {
             throw new BadInputException(
-                    "give --local-address, such as node.example.net:8475; it is required until a running node has added the first standby");
+                    "give --local-address, such as node.example.net:8475; it is required for the first standby");
         }
         return secrets.hosts().get(position);
     }

@@ -2,6 +2,7 @@ package org.hopproof.http.api;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.netty.handler.codec.http.DefaultHttpRequest;
 import io.netty.handler.codec.http.HttpHeaderNames;
@@ -68,7 +69,11 @@ public final class ApiClient {
     /** Sends {@code body} as JSON and maps the response to {@code responseType}. */
     public <T> T send(HttpMethod method, String path, @Nullable Object body, Class<T> responseType) throws IOException {
         try (ClientCall call = startCall(method, path, body)) {
-            return Json.MAPPER.readValue(call.readAllBytes(), responseType);
+            // A node of a later version may add fields.
+            return Json.MAPPER
+                    .readerFor(responseType)
+                    .without(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
+                    .readValue(call.readAllBytes());
         }
     }
 
