@@ -1,17 +1,24 @@
 package org.hopproof.prover;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.hopproof.net.Polling.waitUntil;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.FutureTask;
 import org.hopproof.core.policy.Policy;
 import org.hopproof.log.directory.Binary;
+import org.hopproof.log.directory.HostRecord;
 import org.hopproof.log.wire.Method;
+import org.hopproof.log.wire.RpcClient;
 import org.hopproof.log.wire.RpcServer;
 import org.hopproof.net.Clock;
 import org.hopproof.net.Environment;
@@ -21,6 +28,8 @@ import org.hopproof.prover.replication.SharedSettings;
 import org.hopproof.prover.store.NodeStore;
 import org.hopproof.prover.store.StoredNetwork;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class MoveFileTest extends StandbyTestBase {
     @Test
@@ -44,8 +53,9 @@ class MoveFileTest extends StandbyTestBase {
         }
     }
 
-    @Test
-    void marksTheSettingsAsLostIfAHostOfVersion030CannotSendThem() throws IOException {
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void getsTheSettingsOfAHostOfVersion030OrMarksThemAsLost(boolean hasListedAddress) throws IOException {
         StoredNetwork network = second.getProver(1).getNetwork();
         first.stop();
         second.stop();
@@ -78,9 +88,34 @@ class MoveFileTest extends StandbyTestBase {
                     network.secrets().hosts().get(0).address(),
                     first.replication.identity(),
                     client -> legacySession);
-            MoveFile.fetchLastChanges(second.dataDirectory, Environment.SYSTEM);
+            HostRecord replacedHost = network.secrets().hosts().get(1);
+            if (!hasListedAddress) {
+                RpcServer.listen(
+                        transport,
+                        transport.getNextEventLoop(),
+                        replacedHost.address(),
+                        second.replication.identity(),
+                        client -> legacySession);
+            }
+            FutureTask<Void> fetch = new FutureTask<>(() -> {
+                MoveFile.fetchLastChanges(second.dataDirectory, Environment.SYSTEM);
+                return null;
+            });
+            new Thread(fetch).start();
+            byte[] push = """
+                    {"version": 1, "networks": {"1": {"mode": {"changed_millis": 1, "value": "report_only"}}}}""".getBytes(StandardCharsets.UTF_8);
+            waitUntil(() -> {
+                try (RpcClient client = new RpcClient(transport, first.replication.identity(), replacedHost, null)) {
+                    client.call(Method.MERGE_SETTINGS, push, response -> true)
+                            .exceptionally(failure -> false)
+                            .join();
+                }
+                return fetch.isDone();
+            });
+            assertThat(fetch).succeedsWithin(Duration.ZERO);
         }
-        assertThat(new SharedSettings(second.dataDirectory, Clock.SYSTEM).isLost(1))
-                .isTrue();
+        SharedSettings settings = new SharedSettings(second.dataDirectory, Clock.SYSTEM);
+        assertThat(settings.isLost(1)).isEqualTo(!hasListedAddress);
+        assertThat(settings.getValues(1)).isEqualTo(hasListedAddress ? Map.of("mode", "report_only") : Map.of());
     }
 }

@@ -6,6 +6,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
@@ -67,7 +68,7 @@ public final class MoveFile {
                 Transport transport = new Transport("move", 1, environment.interceptor())) {
             for (HostRecord partner : listPartners(store.loadNetworks(), identity)) {
                 try (RpcClient client = new RpcClient(transport, identity, partner, null)) {
-                    mergeChanges(client, store, settings);
+                    mergeChanges(client, identity, store, settings);
                 } catch (ExecutionException e) {
                     LOGGER.warn(
                             "the move cannot fetch the last changes of the host at {}: {}",
@@ -81,7 +82,7 @@ public final class MoveFile {
         }
     }
 
-    private static void mergeChanges(RpcClient client, NodeStore store, SharedSettings settings)
+    private static void mergeChanges(RpcClient client, Identity identity, NodeStore store, SharedSettings settings)
             throws IOException, ExecutionException, InterruptedException {
         Map<Integer, StoredNetwork> copies = waitForResponse(client.call(
                         Method.READ_NETWORKS, new byte[] {Messages.NETWORKS_VERSION}, Messages::readNetworks))
@@ -102,8 +103,13 @@ public final class MoveFile {
                 SharedSettings.encodeNetworks(Map.of()),
                 response -> Binary.readFixed(response, response.readableBytes())));
         if (fetchedSettings.length == 0) {
-            // Version 0.3.0 sends its settings only to a host that is listed, and logs no generation to compare with.
-            settings.markLost(asns);
+            Optional<HostRecord> replacedHost = merged.stream()
+                    .flatMap(network -> network.secrets().hosts().stream())
+                    .filter(host -> host.fingerprint().equals(identity.getFingerprint()))
+                    .findFirst();
+            if (replacedHost.isPresent()) {
+                LegacySettingsFetch.fetchSettings(client, identity, replacedHost.get(), asns, settings);
+            }
         } else {
             settings.mergeFetched(fetchedSettings, client.getReplica().fingerprint(), asns);
         }
