@@ -124,7 +124,9 @@ abstract class ReleaseCompatibilityTestBase {
         JsonNode budget = requestJson(64502, "GET", "budget", "");
         assertThat(budget.path("status").asText()).isEqualTo("open");
         assertThat(budget.path("blocked_queriers")).hasToString("[64507]");
-        assertThat(budget.at("/queriers/0/subjects")).hasToString("[64505]");
+        JsonNode savedBudget =
+                Json.MAPPER.readTree(directory.resolve("budget.json").toFile());
+        assertThat(budget.at("/queriers/0/subjects")).hasSize(1).isEqualTo(savedBudget.at("/queriers/0/subjects"));
         JsonNode links = requestJson(64502, "GET", "tokens", "").path("links");
         assertThat(links)
                 .isEqualTo(Json.MAPPER
