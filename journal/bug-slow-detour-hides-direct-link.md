@@ -9,6 +9,8 @@ The expected round trip was that route's too, so no question was overdue before 
 **Fix.** While one link is slow, a host probes each relay over both, and keeps a round trip for each pair of relays. It uses the slow link
 for a relay if the route over the other is more than 10 ms longer. Only the probes on the chosen link set the expected round trip.
 
+[A later fix](bug-slow-link-between-relays.md) probes over both links at all times.
+
 **Cost.** A host with a slow link sends twice as many relay probes, and each route choice reads two more estimates for each of the prover's relays. Not measured.
 
 **Test.** `SlowRelayTest.slowLinkIsPreferredToASlowerDetour`, with the prover at one of the querier's relays or at a third.

@@ -16,8 +16,10 @@ Their retry shares no relay with the first route, so it took the other slow link
 | The report expires | 283 | 346, in six bursts |
 | The report is renewed | 360 | 0 |
 
+Two later runs also had none after the first 5 s. One at a load average over 100 had 284: any overdue reply still moves the questions to the route with both slow links for a moment.
+
 **The limit.** The first seconds remain. A link's round trip is the least of four pings, a second apart, because a shorter window would take a passing queue for a slow link.
 
 **Cost.** A relay probe crosses one link between relays, and each event loop sends one empty message in 30 s to a prover that has a slow link. Not measured.
 
-**Tests.** `SlowRelayTest`: `questionsLeaveTheSlowRelay`, with a slow relay for each host, and `oldReportOfASlowLinkIsRenewedByAProbeAndNotByQuestions`.
+**Tests.** `SlowRelayTest`: `questionsLeaveTheSlowRelay`, with a slow relay for each host, and `oldOrMissingReportIsRenewedByAProbeAndNotByQuestions`.

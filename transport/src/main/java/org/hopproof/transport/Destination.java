@@ -1,6 +1,7 @@
 package org.hopproof.transport;
 
 import static org.hopproof.relay.link.Timing.AVOID_MILLIS;
+import static org.hopproof.relay.link.Timing.REPLY_TIMEOUT_MILLIS;
 import static org.hopproof.relay.link.Timing.RETRY_MILLIS;
 
 import org.hopproof.log.directory.HostRoute;
@@ -21,6 +22,8 @@ final class Destination {
     private static final int SLOW_PENALTY = 2;
 
     private static final int SECOND_RELAY_PENALTY = 1;
+
+    private static final int UNKNOWN_MILLIS = -1;
 
     final int hostIndex;
     final AttemptRing attempts = new AttemptRing();
@@ -67,8 +70,8 @@ final class Destination {
     private int avoidedRemoteRelay = -1;
     private int avoidStartMillis;
 
-    /** By position in the host's route, its last reported round trip to that relay, or 0, and when that was reported or requested. */
-    private final int[] accessMillis = new int[HostRoute.MAX_RELAY_COUNT];
+    /** By position in the host's route, its last reported round trip to that relay, and when that was reported or requested. */
+    private final int[] accessMillis = {UNKNOWN_MILLIS, UNKNOWN_MILLIS};
 
     private final int[] accessReportMillis = new int[HostRoute.MAX_RELAY_COUNT];
 
@@ -92,10 +95,11 @@ final class Destination {
             avoidedRemoteRelay = -1;
         }
         int[] remoteRelays = peer.route.relayIndexes();
+        int slowRemote = findSlowRemote(links);
         RelayLinks.RelayLink best = null;
         int lowestPenalty = Integer.MAX_VALUE;
         for (int remote = 0; remote < remoteRelays.length; remote++) {
-            int remotePenalty = isSlowRemote(remote) ? SLOW_PENALTY : 0;
+            int remotePenalty = remote == slowRemote ? SLOW_PENALTY : 0;
             int slowLocal = links.findSlowPosition(remoteRelays[remote]);
             for (int local = 0; local < links.getRelayCount(); local++) {
                 RelayLinks.RelayLink link = links.findReadyLink(local);
@@ -123,35 +127,39 @@ final class Destination {
         return best;
     }
 
-    /** Returns whether the way to the host is much longer through its relay at {@code position} than through its other. */
-    private boolean isSlowRemote(int position) {
+    /** Returns the position of the host's relay through which the way to it is much longer than through its other, or -1. */
+    private int findSlowRemote(RelayLinks links) {
+        int[] remoteRelays = peer.route.relayIndexes();
         RoundTripEstimator[] roundTrips = peer.relayRoundTrips;
-        int other = position ^ 1;
-        return roundTrips.length == 2
-                && roundTrips[other].isCurrent()
-                && roundTrips[position].getMillis() + accessMillis[position]
-                        > roundTrips[other].getMillis() + accessMillis[other] + RETRY_MILLIS;
+        if (remoteRelays.length < 2 || roundTrips.length < 2) {
+            return -1;
+        }
+        boolean hasBothReports = accessMillis[0] != UNKNOWN_MILLIS && accessMillis[1] != UNKNOWN_MILLIS;
+        int excessMillis = Math.max(roundTrips[0].getMillis(), links.findShortestRouteMillis(remoteRelays[0]))
+                - Math.max(roundTrips[1].getMillis(), links.findShortestRouteMillis(remoteRelays[1]))
+                + (hasBothReports ? accessMillis[0] - accessMillis[1] : 0);
+        int position = excessMillis > 0 ? 0 : 1;
+        return Math.abs(excessMillis) > RETRY_MILLIS && roundTrips[position ^ 1].isCurrent() ? position : -1;
     }
 
     /**
-     * Returns a relay that the questions avoid because of an old report of a slow link, or -1. The caller renews that
-     * report with an empty message, since questions on that route would be late.
+     * Returns an unused relay of the host that might be the better one if its report were renewed, or -1. The caller asks
+     * with an empty message, since questions on that route might be late.
      */
-    int pollSlowRemoteRelay(int nowMillis) {
+    int pollRelayToProbe(int nowMillis) {
         int[] remoteRelays = peer.route.relayIndexes();
-        for (int position = 0; position < remoteRelays.length; position++) {
-            if (Math.abs(nowMillis - accessReportMillis[position]) > AVOID_MILLIS
-                    && accessMillis[position] > 0
-                    && isAvoidedAsSlow(position, remoteRelays[position])) {
+        RoundTripEstimator[] roundTrips = peer.relayRoundTrips;
+        for (int position = 0; position < Math.min(remoteRelays.length, roundTrips.length); position++) {
+            int ageMillis = Math.abs(nowMillis - accessReportMillis[position]);
+            boolean isDue = accessMillis[position] == UNKNOWN_MILLIS
+                    ? accessMillis[position ^ 1] > RETRY_MILLIS && ageMillis > REPLY_TIMEOUT_MILLIS
+                    : accessMillis[position] > RETRY_MILLIS && ageMillis > AVOID_MILLIS;
+            if (isDue && remoteRelays[position] != remoteRelay && roundTrips[position].isCurrent()) {
                 accessReportMillis[position] = nowMillis;
                 return remoteRelays[position];
             }
         }
         return -1;
-    }
-
-    private boolean isAvoidedAsSlow(int position, int relayIndex) {
-        return relayIndex != remoteRelay && isSlowRemote(position);
     }
 
     /** Records the host's own round trip to {@code relayIndex}, as a reply through that relay reports it. */
@@ -161,7 +169,10 @@ final class Destination {
             if (remoteRelays[position] == relayIndex) {
                 accessMillis[position] = millis;
                 accessReportMillis[position] = nowMillis;
-                if (!isAvoidedAsSlow(position, relayIndex)) {
+                // A probe of a slower relay must not raise the round trip that the questions expect.
+                if (relayIndex == remoteRelay
+                        || millis <= accessMillis[position ^ 1]
+                        || accessMillis[position ^ 1] == UNKNOWN_MILLIS) {
                     peer.recordAccess(position, millis);
                 }
             }

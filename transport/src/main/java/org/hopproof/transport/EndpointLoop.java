@@ -317,17 +317,16 @@ final class EndpointLoop implements RelayLinks.LinkListener {
         boolean isHostAbsent = frame.getByte(Frames.CODE) == Frames.CAUSE_HOST_ABSENT;
         int localRelay = frame.getInt(Frames.TARGET_RELAY);
         int probeMillis = (nowMillis - frame.getShort(Frames.SOURCE_SLOT)) & 0xFFFF;
-        if (source == Frames.NO_HOST && peers.getDirectory().findRelay(remoteRelay) != null) {
-            boolean isComparison = links.isComparisonProbe(localRelay, remoteRelay);
-            RoundTripEstimator routeRoundTrip = peers.getRouteRoundTrip(localRelay, remoteRelay);
+        boolean isComparison = source == RelayLinks.COMPARISON_HOST;
+        if ((source == Frames.NO_HOST || isComparison) && peers.getDirectory().findRelay(remoteRelay) != null) {
             if (isHostAbsent) {
-                routeRoundTrip.addSample(probeMillis);
+                links.recordRouteSample(localRelay, remoteRelay, probeMillis, nowMillis);
             } else {
-                routeRoundTrip.markUnreachable();
+                peers.getRouteRoundTrip(localRelay, remoteRelay).markUnreachable();
             }
-            if (isComparison) {
-                return;
-            }
+        }
+        if (isComparison) {
+            return;
         }
         if (isHostAbsent) {
             recordReceipt(frame, nowMillis);

@@ -43,6 +43,12 @@ final class RelayLinks {
         void onLinkClose(RelayLink link);
     }
 
+    /**
+     * Like {@link Frames#NO_HOST}, for a probe that only compares routes. Such probes follow each other closely, so they may
+     * measure a queue, which the expected round trip must leave out.
+     */
+    static final int COMPARISON_HOST = -2;
+
     /** A relay that was heard this recently is not the cause of a timeout. */
     private static final int RECENT_MILLIS = Timing.RETRY_MILLIS / 2;
 
@@ -60,6 +66,7 @@ final class RelayLinks {
     private final LinkListener listener;
     private final Int2IntOpenHashMap lastReceiveMillisByRelay = new Int2IntOpenHashMap();
     private final IntSet suspectRemoteRelays = new IntOpenHashSet();
+    private final IntSet comparedRelays = new IntOpenHashSet(0);
     private int[] relayIndexes = new int[0];
     private final @Nullable RelayLink[] links = new RelayLink[HostRoute.MAX_RELAY_COUNT];
     private final boolean[] isConnecting = new boolean[HostRoute.MAX_RELAY_COUNT];
@@ -97,22 +104,39 @@ final class RelayLinks {
     }
 
     /**
-     * Returns the position of the link to avoid for {@code remoteRelay}, or -1 if neither link is slow. That is the slow
-     * link, unless the probes show that the whole route over the other link has a longer round trip.
+     * Returns the position of the link to avoid for {@code remoteRelay}, or -1. That is a slow link, unless the probes show
+     * that the whole route over the other link is longer. Without one, it is the link of a much longer route.
      */
     int findSlowPosition(int remoteRelay) {
-        int position = isSlow(0) ? 0 : 1;
+        int firstMillis = findRouteMillis(0, remoteRelay);
+        int secondMillis = findRouteMillis(1, remoteRelay);
+        int excessMillis = firstMillis < 0 || secondMillis < 0 ? 0 : firstMillis - secondMillis;
+        if (isSlow(0)) {
+            return excessMillis < -Timing.NEAR_MILLIS ? 1 : 0;
+        } else if (isSlow(1)) {
+            return excessMillis > Timing.NEAR_MILLIS ? 0 : 1;
+        }
+        return excessMillis > Timing.RETRY_MILLIS ? 0 : excessMillis < -Timing.RETRY_MILLIS ? 1 : -1;
+    }
+
+    /** Returns the round trip of the shorter route to {@code remoteRelay}, or -1 if neither is known. */
+    int findShortestRouteMillis(int remoteRelay) {
+        int firstMillis = findRouteMillis(0, remoteRelay);
+        int secondMillis = findRouteMillis(1, remoteRelay);
+        return firstMillis < 0 || secondMillis < 0
+                ? Math.max(firstMillis, secondMillis)
+                : Math.min(firstMillis, secondMillis);
+    }
+
+    /** Returns the round trip to {@code remoteRelay} over the link at {@code position}, or -1 if it is not known. */
+    private int findRouteMillis(int position, int remoteRelay) {
         RelayLink link = findReadyLink(position);
-        if (link == null || !isSlow(position)) {
+        if (link == null) {
             return -1;
         }
         RoundTripEstimator route = context.peers.getRouteRoundTrip(link.relayIndex, remoteRelay);
-        RoundTripEstimator detour = context.peers.getRouteRoundTrip(relayIndexes[position ^ 1], remoteRelay);
-        // Pings are more frequent than probes, so the link's round trip rises first.
-        int routeMillis = Math.max(route.getMillis(), link.getRoundTripMillis());
-        boolean isDetourSlower =
-                route.isCurrent() && detour.isCurrent() && detour.getMillis() > routeMillis + Timing.NEAR_MILLIS;
-        return isDetourSlower ? position ^ 1 : position;
+        // The link's pings may have seen a longer delay before any probe.
+        return route.isCurrent() ? Math.max(route.getMillis(), link.getRoundTripMillis()) : -1;
     }
 
     @Nullable
@@ -187,29 +211,41 @@ final class RelayLinks {
         }
     }
 
-    /**
-     * Sends a message that {@code relayIndex} bounces, over both links if one is slow. The target slot, which returns as
-     * the source slot, holds the time.
-     */
+    /** Sends a message that {@code relayIndex} bounces over each link. Only that on the preferred link sets the expected round trip. */
     void probeRelay(int relayIndex, int nowMillis) {
         RelayLink best = chooseProbeLink(relayIndex);
         for (RelayLink link : links) {
-            if (link != null && (link.equals(best) || hasSlowLink())) {
-                ByteBuf probe = Frames.createHeader(Frames.QUESTIONS);
-                Frames.setTarget(probe, Frames.QUESTIONS, slot, Frames.NO_HOST, nowMillis, relayIndex);
-                link.sendFrame(eventLoop, Frames.NO_HOST, probe);
+            if (link != null && link.isReady()) {
+                sendProbe(link, link.equals(best) ? Frames.NO_HOST : COMPARISON_HOST, relayIndex, nowMillis);
             }
         }
     }
 
-    /** Returns whether a probe of {@code remoteRelay} through {@code localRelay} only measures a route that questions avoid. */
-    boolean isComparisonProbe(int localRelay, int remoteRelay) {
-        RelayLink best = chooseProbeLink(remoteRelay);
-        return hasSlowLink() && best != null && best.relayIndex != localRelay;
+    /** Measures the routes to {@code remoteRelay} over each link, at most once in a tick. */
+    void compareRoutes(int remoteRelay, int nowMillis) {
+        boolean isDue = comparedRelays.add(remoteRelay);
+        for (RelayLink link : links) {
+            if (isDue && link != null && link.isReady()) {
+                sendProbe(link, COMPARISON_HOST, remoteRelay, nowMillis);
+            }
+        }
     }
 
-    private boolean hasSlowLink() {
-        return isSlow(0) || isSlow(1);
+    /** Records the round trip of a probe. A much longer one is repeated at once, until the estimate has followed or it was an outlier. */
+    void recordRouteSample(int localRelay, int remoteRelay, int sampleMillis, int nowMillis) {
+        RoundTripEstimator route = context.peers.getRouteRoundTrip(localRelay, remoteRelay);
+        route.addSample(sampleMillis);
+        RelayLink link = findLinkTo(localRelay);
+        if (link != null && sampleMillis > route.getMillis() + Timing.RETRY_MILLIS) {
+            sendProbe(link, COMPARISON_HOST, remoteRelay, nowMillis);
+        }
+    }
+
+    /** The target slot, which returns as the source slot, holds the time. */
+    private void sendProbe(RelayLink link, int targetHost, int relayIndex, int nowMillis) {
+        ByteBuf probe = Frames.createHeader(Frames.QUESTIONS);
+        Frames.setTarget(probe, Frames.QUESTIONS, slot, targetHost, nowMillis, relayIndex);
+        link.sendFrame(eventLoop, Frames.NO_HOST, probe);
     }
 
     /** Returns the link whose probes determine the round trip to {@code relayIndex} and whether it is reachable. */
@@ -260,6 +296,7 @@ final class RelayLinks {
                     relay.address(), isConnected, link == null ? 0 : link.getRoundTripMillis()));
         }
         statuses = newStatuses;
+        comparedRelays.clear();
         suspectRemoteRelays.removeIf(relayIndex -> directory.findRelay(relayIndex) == null);
         for (int relayIndex : suspectRemoteRelays.toIntArray()) {
             probeRelay(relayIndex, nowMillis);

@@ -180,9 +180,9 @@ final class RelayedSender implements QuestionSender {
                 deriveSession(destination);
             } else if (link != null) {
                 sendUnsent(destination, session, link);
-                int slowRelay = destination.pollSlowRemoteRelay(loop.getPassMillis());
-                if (slowRelay >= 0) {
-                    sendContent(destination, session, link, slowRelay, 0);
+                int probedRelay = destination.pollRelayToProbe(loop.getPassMillis());
+                if (probedRelay >= 0) {
+                    sendContent(destination, session, link, probedRelay, 0);
                 }
             }
         }
@@ -508,6 +508,10 @@ final class RelayedSender implements QuestionSender {
         int remoteRelay = attempts.getRemoteRelay(attempts.getOldestId());
         if (localRelay != AttemptRing.UNSENT) {
             destination.avoidRoute(localRelay, remoteRelay, nowMillis);
+            // The reply of a slow route may still come first and end the avoidance, so the routes are measured.
+            for (int relayIndex : destination.peer.route.relayIndexes()) {
+                loop.links.compareRoutes(relayIndex, nowMillis);
+            }
         }
         if (isSilent) {
             destination.hasRetriedSilence = true;

@@ -226,6 +226,7 @@ class EndpointTest {
         prover.filter = (relay, frame) ->
                 frame[Frames.TYPE] == Frames.QUESTIONS && frames.add(frame) ? List.of() : List.of(frame);
         flooder.sendQuestions(THIRD, PROVER, new int[RelayedSender.WINDOW_SIZE]).forEach(CompletableFuture::join);
+        querier.postponeExpiry(prover);
         querier.fetchOutcome(PROVER, 7);
         assertThat((int) Sha256.INT.get(frames.get(0), Frames.SOURCE_HOST)).isEqualTo(flooder.getHostIndex());
         List<Integer> subjects = new ArrayList<>();

@@ -66,7 +66,7 @@ class HostileRelayTest {
             AtomicInteger droppedCount = new AtomicInteger();
             AtomicInteger droppingRelay = new AtomicInteger(-1);
             receiver.filter = (relay, frame) -> {
-                boolean isDropped = frame[Frames.TYPE] >= Frames.QUESTIONS
+                boolean isDropped = (frame[Frames.TYPE] == Frames.QUESTIONS || frame[Frames.TYPE] == Frames.REPLIES)
                         && (droppingRelay.compareAndSet(-1, relay) || droppingRelay.get() == relay);
                 droppedCount.addAndGet(isDropped ? 1 : 0);
                 return isDropped ? List.of() : List.of(frame);
@@ -81,6 +81,7 @@ class HostileRelayTest {
 
     @Test
     void replayedQuestionReachesNoProverAndGetsNoReply() {
+        querier.postponeExpiry(prover);
         byte[] message = captureMessage(prover, Frames.QUESTIONS, 7);
         querier.warmUp(PROVER);
         prover.receivedSubjects.clear();
@@ -123,22 +124,25 @@ class HostileRelayTest {
     @Test
     void replyToAnExpiredMessageCorrectsTheEstimateOfTheProversClock() {
         PeerClock clock = querier.endpoint.peers.findPeer(prover.getHostIndex()).clock;
-        List<Boolean> answeredFlags = new CopyOnWriteArrayList<>();
-        // The first message with a question expires, because the estimate is an hour too low.
-        prover.filter = (relay, frame) -> {
-            if (frame[Frames.TYPE] == Frames.QUESTIONS) {
-                answeredFlags.add(prover.receivedSubjects.contains(7));
-            }
-            return List.of(frame);
-        };
-        querier.endpoint.executeOnFirstLoop(loop -> {
-            int laterMillis = loop.readMillis() + 600_000;
-            clock.recordTime(laterMillis - 3_600_000, laterMillis);
+        AtomicInteger lastSubject = new AtomicInteger();
+
+        // A late reply to an earlier message may correct the estimate first, and the test then starts again.
+        Polling.waitUntil(() -> {
+            int subject = lastSubject.incrementAndGet();
+            AtomicInteger messageCount = new AtomicInteger();
+            // Counts the messages up to the first one whose question reaches the handler.
+            prover.filter = (relay, frame) -> {
+                if (frame[Frames.TYPE] == Frames.QUESTIONS && !prover.receivedSubjects.contains(subject)) {
+                    messageCount.incrementAndGet();
+                }
+                return List.of(frame);
+            };
+            querier.endpoint.executeOnFirstLoop(loop -> {
+                int laterMillis = loop.readMillis() + 600_000 * subject;
+                clock.recordTime(laterMillis - 3_600_000, laterMillis);
+            });
+            return querier.fetchOutcome(PROVER, subject).equals(answered(subject)) && messageCount.get() > 1;
         });
-
-        Polling.waitUntil(() -> querier.fetchOutcome(PROVER, 7).equals(answered(7)));
-
-        assertThat(answeredFlags).startsWith(false, false);
     }
 
     @Test
@@ -173,6 +177,7 @@ class HostileRelayTest {
 
     @Test
     void everyChangedOrTruncatedMessageIsRejectedAndLeavesTheOriginalUsable() {
+        querier.postponeExpiry(prover);
         byte[] message = interceptQuestion(7);
         int encapsulationOffset = Frames.HEADER_LENGTH + Long.BYTES + Integer.BYTES;
         for (int offset = Frames.SOURCE_SLOT; offset < message.length; offset++) {

@@ -14,13 +14,15 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
+import java.util.stream.IntStream;
 import org.hopproof.net.Polling;
 import org.hopproof.relay.link.Frames;
+import org.hopproof.relay.link.RoundTripEstimator;
 import org.hopproof.relay.link.Timing;
 import org.hopproof.transport.TransportFixture.TestHost;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The querier prefers relay 0 to relay 1. A relay delivers frames to a host late. */
 class SlowRelayTest {
@@ -109,8 +111,10 @@ class SlowRelayTest {
         }
     }
 
-    @Test
-    void oldReportOfASlowLinkIsRenewedByAProbeAndNotByQuestions() throws Exception {
+    /** The prover has reported a slow link to relay 0: long ago, or lately and without a report for relay 1. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void oldOrMissingReportIsRenewedByAProbeAndNotByQuestions(boolean isOld) throws Exception {
         try (TransportFixture fixture = new TransportFixture(2)) {
             TestHost querier = fixture.startHost(1, 0);
             TestHost prover = fixture.startHost(PROVER, 0, 1);
@@ -124,14 +128,67 @@ class SlowRelayTest {
                 }
                 return List.of(frame);
             };
-            querier.endpoint.executeOnFirstLoop(loop -> loop.sender
-                    .getDestination(peer)
-                    .recordAccess(0, DELAY_MILLIS, loop.readMillis() - 2 * Timing.AVOID_MILLIS));
+            querier.endpoint.executeOnFirstLoop(loop -> {
+                Destination destination = loop.sender.getDestination(peer);
+                destination.recordAccess(0, DELAY_MILLIS, loop.readMillis() - (isOld ? 2 * Timing.AVOID_MILLIS : 0));
+                if (isOld) {
+                    destination.recordAccess(1, 0, loop.readMillis());
+                }
+            });
 
             querier.sendQuestions(1, PROVER, 7);
 
             Polling.waitUntil(() -> firstLengthsByRelay.size() == 2);
-            assertThat(firstLengthsByRelay.get(0)).isEqualTo(firstLengthsByRelay.get(1) - Messages.QUESTION_LENGTH);
+            int probedRelay = isOld ? 0 : 1;
+            assertThat(firstLengthsByRelay.get(probedRelay))
+                    .isEqualTo(firstLengthsByRelay.get(probedRelay ^ 1) - Messages.QUESTION_LENGTH);
+        }
+    }
+
+    /** The querier has relays 0 and 1, and the prover 2 and 3. No monitor runs, so only an overdue reply causes probes. */
+    @ParameterizedTest
+    @ValueSource(strings = {"0-2", "0-2 0-3", "0-2 1-2"})
+    void overdueReplyLeadsToARouteWithoutTheSlowLinksBetweenRelays(String slowLinks) throws Exception {
+        ScheduledExecutorService delayer = Executors.newSingleThreadScheduledExecutor();
+        try (TransportFixture fixture = new TransportFixture(4)) {
+            TestHost querier = fixture.startHost(1, 0, 1);
+            Peer peer = querier.endpoint.peers.findPeer(
+                    fixture.startHost(PROVER, 2, 3).getHostIndex());
+            for (int sample = 0; sample < 4 * RoundTripEstimator.WINDOW_SIZE; sample++) {
+                querier.endpoint
+                        .peers
+                        .getRouteRoundTrip(sample % 2, 2 + sample / 2 % 2)
+                        .addSample(0);
+                peer.relayRoundTrips[sample % 2].addSample(0);
+            }
+            querier.filter = (relay, frame) -> {
+                if (!Frames.isMessage(frame[Frames.TYPE])
+                        || !slowLinks.contains(
+                                relay + "-" + ByteBuffer.wrap(frame).getInt(Frames.SOURCE_RELAY))) {
+                    return List.of(frame);
+                }
+                delayer.schedule(
+                        () -> querier.injectFrames(relay, List.of(frame)), DELAY_MILLIS, TimeUnit.MILLISECONDS);
+                return List.of();
+            };
+
+            Polling.waitUntil(() -> {
+                querier.fetchOutcome(PROVER, 7);
+                CompletableFuture<String> route = new CompletableFuture<>();
+                querier.endpoint.executeOnFirstLoop(loop -> {
+                    // A new destination avoids no route. A passing suspicion must not decide either.
+                    Destination destination = new Destination(peer, 0, 0);
+                    destination.chooseRoute(loop.links, loop.readMillis());
+                    boolean hasSuspect = IntStream.range(0, 4).anyMatch(loop.links::isSuspect);
+                    route.complete(hasSuspect ? slowLinks : destination.localRelay + "-" + destination.remoteRelay);
+                });
+                return !slowLinks.contains(route.join());
+            });
+            querier.filter = (relay, frame) -> List.of(frame);
+            delayer.shutdown();
+            delayer.awaitTermination(60, TimeUnit.SECONDS);
+        } finally {
+            delayer.shutdownNow();
         }
     }
 

@@ -205,6 +205,13 @@ final class TransportFixture implements AutoCloseable {
             return sendQuestions(asn, prover, subject).get(0).join();
         }
 
+        /** Makes the messages to {@code prover} last an hour, so that a test may deliver one late on a busy machine. */
+        void postponeExpiry(TestHost prover) {
+            int nowMillis =
+                    (int) TimeUnit.NANOSECONDS.toMillis(eventLoop.ticker().nanoTime());
+            endpoint.peers.findPeer(prover.getHostIndex()).clock.recordTime(nowMillis + 3_600_000, nowMillis);
+        }
+
         /** Returns once {@code prover} has answered, which takes retries while the JVM loads the ciphers. */
         void warmUp(int prover) {
             Polling.waitUntil(() -> fetchOutcome(prover, 0).equals(answered(0)));
