@@ -217,6 +217,12 @@ public class Transport implements AutoCloseable {
 
     @Override
     public void close() {
-        group.shutdownGracefully(0, 2, TimeUnit.SECONDS).awaitUninterruptibly();
+        startShutdown();
+        group.terminationFuture().awaitUninterruptibly();
+    }
+
+    /** As {@link #close}, without waiting, so an event loop may call it. */
+    public void startShutdown() {
+        group.shutdownGracefully(0, 2, TimeUnit.SECONDS);
     }
 }

@@ -152,20 +152,25 @@ public final class VerifyClient implements AutoCloseable {
         }
     }
 
-    /** Refuses the requests that have no result, and all later ones. */
+    /** Refuses the requests that have no result, and all later ones. It waits for that, except in a future's callback. */
     @Override
     public void close() {
         synchronized (this) {
-            if (isClosed) {
-                return;
+            if (!isClosed) {
+                isClosed = true;
+                eventLoop.execute(this::closeConnections);
             }
-            isClosed = true;
         }
-        eventLoop
-                .submit(() -> connections
-                        .values()
-                        .forEach(connection -> connection.client().close()))
-                .awaitUninterruptibly();
-        transport.close();
+        if (!eventLoop.inEventLoop()) {
+            eventLoop.terminationFuture().awaitUninterruptibly();
+        }
+    }
+
+    private void closeConnections() {
+        try {
+            connections.values().forEach(connection -> connection.client().close());
+        } finally {
+            transport.startShutdown();
+        }
     }
 }

@@ -50,6 +50,29 @@ class VerifyClientTest {
     }
 
     @Test
+    void closesInTheCallbackOfARequest() throws Exception {
+        VerifyClient client = new VerifyClient();
+        CompletableFuture<Result> pending = verifyPath(client, 1, "secret-1", ScriptedVerifier.SILENT_ASN);
+        Thread caller = Thread.currentThread();
+        Thread callbackThread = caller;
+        // A callback runs on the caller if its result has arrived already.
+        while (callbackThread.equals(caller)) {
+            callbackThread = verifyPath(client, 1, "secret-1", 10)
+                    .thenApply(result -> {
+                        if (!Thread.currentThread().equals(caller)) {
+                            client.close();
+                        }
+                        return Thread.currentThread();
+                    })
+                    .get(60, TimeUnit.SECONDS);
+        }
+        assertThat(pending.get(60, TimeUnit.SECONDS).reason).isEqualTo(Reason.UNREACHABLE);
+        callbackThread.join(TimeUnit.SECONDS.toMillis(60));
+        assertThat(callbackThread.isAlive()).isFalse();
+        client.close();
+    }
+
+    @Test
     void completesARequestThatIsMadeWhileOrAfterItCloses() throws Exception {
         VerifyClient client = new VerifyClient();
         client.openSession(createProfile(1, "secret-1")).join();
