@@ -2,7 +2,7 @@
 """P4: a PUT that follows a failed change of customers is acknowledged without an epoch, so a partitioned host keeps another list.
 
 AS64502 passes a route from its provider AS64503 to AS64501, which is a leak only while it is AS64501's customer. One host is
-partitioned from the others while a client adds and removes that customer, until a PUT to the committer fails as indeterminate.
+partitioned from the others while a client adds and removes that customer, until a PUT to the committer fails or is not replicated.
 By default there are three hosts, and the client repeats that PUT at the reachable standby. With `--revert` there are two,
 and the client sets the former list at the standby. `--control` sends the second PUT to the committer.
 """
@@ -32,13 +32,13 @@ async def run_scenario(federation, is_control):
         while True:
             is_customer = not is_customer
             status, response = await federation.send_request(committer, "PUT", "policy", create_policy(customers=[64502] * is_customer))
-            if status != 200 or stop_event.is_set():
+            if status != 200 or not response["replicated"] or stop_event.is_set():
                 return is_customer, status, response
 
     deadline = get_time() + TRIAL_TIMEOUT_SECONDS
     while True:
         if get_time() > deadline:
-            raise SetupError("no PUT failed between its probe and its copy")
+            raise SetupError("no PUT missed the partitioned host")
         await wait_until(federation.is_ready, 60, "all hosts are ready")
         await federation.require_success(committer, "PATCH", "policy", {"add_peers": [random.choice(NON_MEMBER_ASNS)]})
         await federation.require_success(committer, "PUT", "policy", create_policy(customers=[64502]))
@@ -49,7 +49,7 @@ async def run_scenario(federation, is_control):
         stop_event.set()
         is_customer, status, response = await client
         print_progress("PUT during the partition:", status, response)
-        if "did not confirm" in response.get("error", "") and await is_leak_proven(hosts[-1]) != is_customer:
+        if ("did not confirm" in response.get("error", "") or response.get("replicated") is False) and await is_leak_proven(hosts[-1]) != is_customer:
             break
         federation.unblock_traffic(rule)
     is_customer ^= IS_REVERT
