@@ -33,5 +33,6 @@ committer cannot have acknowledged one. That is why the exclusion precedes the f
 **Cost.** Four log commands and a store write for each network when a standby fails, and two at a committer's start. A change of customers takes two rounds of copies and a sync.
 Neither was measured. A standby that is cut off for over 15 s stops serving routers although nothing has changed. One whose committer dies during the exclusion needs the operator.
 A standby's failed or hung disk is noticed only by a copy, so that exclusion dates some write. A host of 0.3.0 keeps its old behaviour.
+Four takeovers in a row between two excluded hosts look like an exclusion of the third, and also need the operator. An exclusion can undo a concurrent takeover, whose change then fails.
 
 **Tests.** `InSyncSetTest`, `FencingTest`, `SupersededChangeTest`, `MoveDataLossTest`, and the seeded `CustomerFaultTest`.

@@ -167,6 +167,12 @@ class VoidedTreeTest {
                     .getProver();
 
             partitionHosts();
+            // The committer excludes its standby before it takes another change.
+            waitUntil(() -> {
+                Directory logged = federation.log.getDirectory();
+                return logged.getCommitterFence(logged.findIndex(ORIGIN)) > 0;
+            });
+            federation.hosts.get(0).getMirror().syncNow().join();
             committerLog.losesAppends = true;
             committer.setPolicy(withProviders(ORIGIN, OTHER_PROVIDER));
             waitUntil(() -> committer.findCommitted(2) != null);

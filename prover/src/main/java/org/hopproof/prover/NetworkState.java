@@ -75,12 +75,6 @@ final class NetworkState {
             @Nullable CommittedPolicy tree,
             @Nullable ChangeRequest request) {}
 
-    private record LogPosition(int epoch, int fence) {
-        LogPosition(LoggedNetwork logged) {
-            this(logged.getLastEpoch(), logged.getFence());
-        }
-    }
-
     private final Prover prover;
     private final CommitmentPlanner planner;
     private final NetworkBundles bundles = new NetworkBundles();
@@ -88,6 +82,7 @@ final class NetworkState {
     private final RequestQueue requests;
     private final RecommitTimer recommitTimer = new RecommitTimer();
     private final RotationTimer rotationTimer = new RotationTimer();
+    private final LateAppendCheck lateAppend = new LateAppendCheck();
     private final StoreRequests storeRequests;
     private final CommitmentSearch search;
     private final InSyncTracker inSyncTracker;
@@ -101,9 +96,6 @@ final class NetworkState {
     private @Nullable Long pendingSinceNanos;
     private @Nullable Long repairSinceNanos;
     private boolean isPendingUnknownToCommitter;
-
-    /** The first state of the log that this process saw, which an append of an earlier process may cite. */
-    private @Nullable LogPosition startPosition;
 
     NetworkState(Prover prover, HistoryReader historyReader, FormerHosts formerHosts) {
         this.prover = prover;
@@ -234,7 +226,7 @@ final class NetworkState {
         applyRevocation(revoked);
         promoteChanges(logged);
         storeRequests.pollHistory(historyReader, logged, round);
-        startPosition = startPosition == null ? new LogPosition(logged) : startPosition;
+        lateAppend.observeLog(logged);
         isUnsaved |= inSyncTracker.updateSet(logged, round, isMoveRequested);
         StoredNetwork network = prover.getNetwork();
         NetworkKeys keys = logged.findKeys(network);
@@ -435,17 +427,20 @@ final class NetworkState {
         if (!logged.listRemovedStandbys(secrets).isEmpty()) {
             return Step.REMOVE_STANDBY;
         }
-        return isBundleRevoked || logged.findLostRow(prover.getNetwork()) != null ? Step.COMMIT_POLICY : Step.NONE;
+        return isBundleRevoked || findLostRow(logged) != null ? Step.COMMIT_POLICY : Step.NONE;
     }
 
     private Step selectQueuedStep(SecretsRequest.Kind kind, LoggedNetwork logged, Round round, NetworkKeys keys) {
-        // The host that leaves may have the only copy of the commitment.
+        // The host that leaves may have the only copy of the commitment, or of a change of customers.
         boolean isRemoval = kind == SecretsRequest.Kind.REMOVE_HOST || kind == SecretsRequest.Kind.REVOKE_ALL;
         if (isRemoval && !logged.isOutdated(prover.getNetwork()) && isAwaitingCommitment(logged, round)) {
             return Step.WAIT;
         }
         if (!isCommitter(logged, round)) {
             return Step.TAKE_OVER;
+        }
+        if (isRemoval && prover.getInSyncStatus().isAwaited()) {
+            return Step.WAIT;
         }
         NetworkKeys nextKeys = prover.getNetwork().secrets().nextKeys();
         return kind == SecretsRequest.Kind.KEY_ROTATION && nextKeys != null && nextKeys != keys
@@ -455,6 +450,12 @@ final class NetworkState {
 
     private boolean lacksCommitment(LoggedNetwork logged) {
         return logged.getRoot().length > 0 && !trees.hasRoot(logged.getRoot());
+    }
+
+    /** Returns the latest commitment if the log has lost it, in a forced recovery or to a late append. */
+    private @Nullable StoredCommitment findLostRow(LoggedNetwork logged) {
+        StoredCommitment replaced = lacksCommitment(logged) ? lateAppend.findReplacedRow(logged) : null;
+        return replaced != null ? replaced : logged.findLostRow(prover.getNetwork());
     }
 
     private boolean isAwaitingCommitment(LoggedNetwork logged, Round round) {
@@ -533,7 +534,7 @@ final class NetworkState {
     private Plan planRecommit(LoggedNetwork logged, Round round) {
         StoredNetwork network = prover.getNetwork();
         int leafCount = round.directory().getSize();
-        StoredCommitment row = Optional.ofNullable(logged.findLostRow(network))
+        StoredCommitment row = Optional.ofNullable(findLostRow(logged))
                 .or(() -> Optional.ofNullable(logged.findCurrentRow(network)))
                 .orElseGet(() -> network.createInitialRow(leafCount));
         return planner.planRecommit(row, logged.getLastEpoch() + 1, leafCount, round);
@@ -640,7 +641,7 @@ final class NetworkState {
         if (namedCustomers != null || (keepsLists && !isRepeat && !isCommitter(logged, round))) {
             checkInSync();
         }
-        boolean needsEpoch = !inSyncTracker.isInSync() || (isRepeat && mayHaveLateAppend(logged, round));
+        boolean needsEpoch = !inSyncTracker.isInSync() || (isRepeat && lateAppend.isPossible(logged, round));
         int fence = logged.getFence();
         int epoch = logged.getLastEpoch() + (keepsLists && !needsEpoch ? 0 : 1);
         CustomerEdits edits = namedCustomers == null
@@ -682,14 +683,6 @@ final class NetworkState {
                     + " unreachable. Nothing has changed; try again, or send the change to that host. If it is lost, remove"
                     + " it with 'hopproof standby remove', and run 'hopproof policy set' with all three lists");
         }
-    }
-
-    /**
-     * Returns whether the log may still accept an epoch that this committer sent before it restarted on an older disk.
-     * Another epoch or another fence voids that append, and a network's only host cannot raise the fence.
-     */
-    private boolean mayHaveLateAppend(LoggedNetwork logged, Round round) {
-        return isCommitter(logged, round) && new LogPosition(logged).equals(startPosition);
     }
 
     private @Nullable Change prepareForwarded(ChangeRequest.Forwarded request, LoggedNetwork logged, Round round) {
@@ -761,6 +754,9 @@ final class NetworkState {
         if (change.tree() != null) {
             trees.setPending(change.tree());
             recommitTimer.reset();
+        } else {
+            LoggedNetwork logged = getLogged(round);
+            lateAppend.recordChange(logged.findCurrentRow(change.network()), logged, round);
         }
         if (change.request() != null) {
             requests.activate(change.request(), change.epoch(), change.tree(), newSecrets, newEdits, round);

@@ -158,8 +158,11 @@ abstract class StandbyTestBase extends ProverTestBase {
     /** Leaves {@code host} able to reply, but not to call. */
     void blockOutgoingCalls(TestHost host) {
         hostWithoutCalls = host;
-        setPartitioned(true);
-        setPartitioned(false);
+        endsByChannel.forEach((channel, ends) -> {
+            if (channel.isOpen() && ends.get(0).equals(addresses.get(host))) {
+                channel.close().awaitUninterruptibly();
+            }
+        });
     }
 
     static Path copyDisk(TestHost host) throws IOException {
