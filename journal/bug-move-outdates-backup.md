@@ -1,9 +1,10 @@
-# A `move` of a network with standbys outdated the backup that it was made from
+# A `move` of a network with standbys outdates the backup that it was made from
 
-A model found it, testing 6701a469.
+A model found it, testing 6701a469. It is open.
 
-- **Symptom.** After the loss of the new host, that backup was `secrets_outdated`, whose remedy replaces all tokens and credentials.
-- **Cause.** The new host emptied its list of hosts as a change of secrets, which raises the sequence number.
-- **Fix.** It empties the list in its store only. The log's binding already stops the former hosts, as after the move of a network without standbys.
-- **Cost.** If a forced recovery loses the move, and the new host has changed neither providers, peers nor secrets since, the operator repeats `move`. A second move from the same backup still needs a former standby, or a policy with all three lists, to settle the customers.
-- **Test.** `MoveDataLossTest.moveDoesNotOutdateItsBackup`.
+- **Symptom.** After the loss of the new host, that backup is `secrets_outdated`, whose remedy replaces all tokens and credentials. The manual said that a move outdates no backup.
+- **Cause.** The new host empties its list of hosts as a change of secrets, which raises the sequence number.
+- **Failed attempt.** Emptying the list in the store only. The backup stayed valid, but by its code a former host of 0.3.0 binds itself again whenever its secrets are current and list it.
+  Only the new number stops it, and the backup holds the same secrets. The new host cannot know the version of a former host that is down.
+- **What would fix it.** That attempt, once no supported version binds itself beside a committer that its secrets omit. Until then the manual asks for a backup after the move.
+- **Test.** `MoveDataLossTest.moveDoesNotOutdateItsBackup`, which is expected to fail, and `moveOutdatesTheSecretsOfTheFormerHosts`.

@@ -516,14 +516,8 @@ final class NetworkState {
             case CONFIRM_CUSTOMERS ->
                 prepareConfirmed(prover.getNetwork().inSyncSet().pendingEdits(), logged.getLastEpoch(), null);
             case APPLY_QUEUED_REQUEST -> prepareSecrets(storeRequests.applyNext(logged), logged, null);
-            // The log shows the move already, and a new sequence number would outdate the backup that was moved.
-            case DROP_HOSTS ->
-                new Change(
-                        this,
-                        prover.getNetwork().withSecrets(secrets.withHosts(List.of()), null),
-                        logged.getLastEpoch(),
-                        null,
-                        null);
+            // The new sequence number keeps a former host of version 0.3.0 from binding itself again.
+            case DROP_HOSTS -> prepareSecrets(secrets.withHosts(List.of()), logged, null);
             case FINISH_ROTATION ->
                 prepareSecrets(secrets.withKeys(Objects.requireNonNull(secrets.nextKeys()), null), logged, null);
             default -> null;

@@ -12,6 +12,7 @@ import java.util.List;
 import org.hopproof.log.directory.Commands;
 import org.hopproof.log.directory.Directory;
 import org.hopproof.log.directory.NetworkKeys;
+import org.hopproof.net.FileTrees;
 import org.hopproof.prover.ProverFixture.TestHost;
 import org.hopproof.prover.ProverStatus.State;
 import org.hopproof.prover.store.NodeStore;
@@ -105,6 +106,25 @@ class ForcedRecoveryLimitsTest extends ProverTestBase {
         other.start();
 
         assertThat(other.getProver(5).getPolicy()).isEqualTo(withProviders(5, 3));
+    }
+
+    @Test
+    void hostWithALaterEpochRepeatsALostMove() throws IOException {
+        host.stop();
+        Directory beforeMove = fixture.log.getDirectory();
+        TestHost moved = fixture.createHost();
+        FileTrees.copySecret(host.dataDirectory, moved.dataDirectory);
+        try (NodeStore store = NodeStore.open(moved.dataDirectory)) {
+            store.setMoveRequested(List.of(1), true);
+            moved.start();
+            waitUntil(() -> store.loadMoveRequests().isEmpty());
+        }
+        moved.getProver(1).setPolicy(withProviders(1, 3)).join();
+        moved.stop();
+        fixture.log.rollBack(beforeMove);
+        moved.start();
+
+        assertThat(moved.getProver(1).getPolicy()).isEqualTo(withProviders(1, 3));
     }
 
     private void recoverFirstCommitment() {

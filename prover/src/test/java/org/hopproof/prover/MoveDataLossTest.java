@@ -11,6 +11,7 @@ import java.util.concurrent.CompletableFuture;
 import org.hopproof.core.policy.Policy;
 import org.hopproof.log.directory.Directory;
 import org.hopproof.net.FileTrees;
+import org.hopproof.net.KnownIssue;
 import org.hopproof.prover.ProverFixture.TestHost;
 import org.hopproof.prover.replication.MoveFile;
 import org.hopproof.prover.store.NodeStore;
@@ -51,7 +52,16 @@ class MoveDataLossTest extends StandbyTestBase {
         assertThat(fixture.getLoggedEpoch(1)).isEqualTo(1);
     }
 
+    /** A host of version 0.3.0 binds itself again unless its secrets are outdated. */
     @Test
+    void moveOutdatesTheSecretsOfTheFormerHosts() throws IOException {
+        moved.start();
+        waitUntilMoved(withCustomers());
+        waitUntil(() -> getLogged().isOutdated(first.getProver(1).getNetwork()));
+    }
+
+    @Test
+    @KnownIssue
     void moveDoesNotOutdateItsBackup() throws IOException {
         byte[] backup = moved.readStoreFile();
         moved.start();
