@@ -305,6 +305,9 @@ record LoggedNetwork(Directory directory, int index) {
         if (!isCommitter && hasPendingChange(remote) && !hasSamePending(merged, remote)) {
             merged = replacePending(merged, findPendingRow(remote), findPendingSecrets(remote));
         }
+        merged = merged.withCommitments(merged.commitments().stream()
+                .map(row -> mergeBaseSeed(row, remote))
+                .toList());
         return merged.withUpgraded(local.isUpgraded() || remote.isUpgraded())
                 .withCustomerEdits(
                         local.isUpgraded() || remote.isUpgraded()
@@ -321,6 +324,17 @@ record LoggedNetwork(Directory directory, int index) {
         }
         StoredNetwork merged = replacePending(local, lost, null).withPendingFence(StoredNetwork.VOID_FENCE);
         return merged.withHistory(merged.history().withRoot(getRoot()).withLoggedRoot(lost.root()));
+    }
+
+    /** A row that has passed through version 0.3.0 lacks its base seed, without which the hosts derive different epochs. */
+    private static StoredCommitment mergeBaseSeed(StoredCommitment row, StoredNetwork remote) {
+        return remote.commitments().stream()
+                .filter(copy -> row.metadata().baseSeed().length == 0
+                        && copy.metadata().baseSeed().length > 0
+                        && Arrays.equals(copy.root(), row.root()))
+                .findFirst()
+                .map(copy -> row.withBaseSeed(copy.metadata().baseSeed()))
+                .orElse(row);
     }
 
     private boolean isNewer(NetworkSecrets secrets, StoredNetwork local) {

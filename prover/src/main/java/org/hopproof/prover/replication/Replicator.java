@@ -152,16 +152,38 @@ public final class Replicator implements AutoCloseable {
             for (Partner partner : partners) {
                 getLink(partner).settings.callIfDue(settings.sharedSettings());
             }
-            updateRejoinFile(partners);
-            updateListener();
-            admissionFile.updateKeys(mirror.getView().directory(), table.getLocalAsns(), local::getNetwork);
-            settings.sharedSettings().saveIfUnsaved();
+            runIndependently(
+                    () -> updateRejoinFile(partners),
+                    this::updateListener,
+                    () -> admissionFile.updateKeys(
+                            mirror.getView().directory(), table.getLocalAsns(), local::getNetwork),
+                    settings.sharedSettings()::saveIfUnsaved);
             lastFailure = "";
         } catch (IOException | RuntimeException e) {
             if (!lastFailure.equals(e.toString())) {
                 lastFailure = e.toString();
                 LOGGER.warn("replication failed: {}; retrying", e.getMessage());
             }
+        }
+    }
+
+    @FunctionalInterface
+    private interface Update {
+        void run() throws IOException;
+    }
+
+    /** Runs all {@code updates}, which use different disks and sockets, and then raises the first failure. */
+    private static void runIndependently(Update... updates) throws IOException {
+        Exception firstFailure = null;
+        for (Update update : updates) {
+            try {
+                update.run();
+            } catch (IOException | RuntimeException e) {
+                firstFailure = firstFailure == null ? e : firstFailure;
+            }
+        }
+        if (firstFailure != null) {
+            throw new IOException(firstFailure.getMessage(), firstFailure);
         }
     }
 

@@ -37,7 +37,7 @@ public record StoredCommitment(
         return new StoredCommitment(policy, epoch, leafCount, seed, root, metadata.withCustomerEdits(edits));
     }
 
-    StoredCommitment withBaseSeed(byte[] baseSeed) {
+    public StoredCommitment withBaseSeed(byte[] baseSeed) {
         return new StoredCommitment(policy, epoch, leafCount, seed, root, metadata.withBaseSeed(baseSeed));
     }
 
