@@ -3,6 +3,7 @@ package org.hopproof.net;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import java.io.IOException;
+import java.io.StringReader;
 import java.io.StringWriter;
 import java.math.BigInteger;
 import java.nio.file.Files;
@@ -26,6 +27,7 @@ import org.bouncycastle.openssl.jcajce.JcaPEMWriter;
 import org.bouncycastle.openssl.jcajce.JcaPKCS8Generator;
 import org.bouncycastle.operator.OperatorCreationException;
 import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
+import org.bouncycastle.util.encoders.DecoderException;
 import org.hopproof.core.BadInputException;
 
 /** A process's TLS key (P-256) with a self-signed certificate. Peers pin its fingerprint, so it never expires. */
@@ -52,7 +54,8 @@ public record Identity(PrivateKey privateKey, X509Certificate certificate) {
 
     /** Reads a PEM file with a PKCS #8 key followed by its certificate. */
     public static Identity load(Path file) throws IOException {
-        try (PEMParser parser = new PEMParser(Files.newBufferedReader(file, US_ASCII))) {
+        String text = new String(Files.readAllBytes(file), US_ASCII);
+        try (PEMParser parser = new PEMParser(new StringReader(text))) {
             if (parser.readObject() instanceof PrivateKeyInfo key
                     && parser.readObject() instanceof X509CertificateHolder holder) {
                 return new Identity(
@@ -60,8 +63,8 @@ public record Identity(PrivateKey privateKey, X509Certificate certificate) {
                         new JcaX509CertificateConverter().getCertificate(holder));
             }
             throw new BadInputException(file + " does not hold a PEM private key followed by a certificate");
-        } catch (GeneralSecurityException e) {
-            throw new BadInputException(file + " holds an unreadable certificate", e);
+        } catch (GeneralSecurityException | IOException | DecoderException e) {
+            throw new BadInputException(file + " holds an unreadable key or certificate", e);
         }
     }
 

@@ -3,9 +3,14 @@ package org.hopproof.cli.member;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.Callable;
+import org.hopproof.core.BadInputException;
+import org.hopproof.core.path.Asn;
 import org.hopproof.gateway.client.ClientProfile;
+import org.hopproof.log.directory.Directory;
 import org.hopproof.net.Fingerprint;
 import org.hopproof.net.Identity;
 import org.hopproof.prover.replication.MoveFile;
@@ -28,6 +33,14 @@ import picocli.CommandLine.Option;
 public final class MoveCommand implements Callable<Integer> {
     private record Report(int networkCount, Fingerprint hostFingerprint) {}
 
+    /** See {@link NodeFiles#readDirectory}. */
+    @FunctionalInterface
+    interface DirectoryReader {
+        @Nullable
+        Directory readDirectory(NodeFiles files, Identity identity, List<StoredNetwork> networks)
+                throws IOException, InterruptedException;
+    }
+
     @Mixin
     private ConfigOption config;
 
@@ -37,21 +50,23 @@ public final class MoveCommand implements Callable<Integer> {
     @Mixin
     private ReportOptions report;
 
+    private final DirectoryReader directoryReader;
+
+    public MoveCommand() {
+        this(NodeFiles::readDirectory);
+    }
+
+    MoveCommand(DirectoryReader directoryReader) {
+        this.directoryReader = directoryReader;
+    }
+
     @Override
-    public Integer call() throws IOException {
+    public Integer call() throws IOException, InterruptedException {
         NodeFiles files = config.loadFiles();
         try (NodeStore store = files.openStore();
                 DataDirectoryLock ignored = DataDirectoryLock.acquire(files.getDataDirectory())) {
             List<StoredNetwork> networks =
-                    asnText == null ? store.loadNetworks() : List.of(NodeFiles.selectNetwork(store, asnText));
-            if (asnText == null) {
-                if (Files.exists(files.getHostKeyFile())) {
-                    MoveFile.saveKey(files.getDataDirectory(), Identity.load(files.getHostKeyFile()), networks);
-                }
-                // With the old host's key, both hosts would answer, each from its own budget.
-                Identity.generate().save(files.getHostKeyFile());
-                Files.deleteIfExists(files.config().resolvePath(RejoinFile.FILE_NAME));
-            }
+                    asnText == null ? replaceHostKey(files, store) : List.of(NodeFiles.selectNetwork(store, asnText));
             // Last, so that a crash leaves no move under the old key.
             store.setMoveRequested(networks.stream().map(StoredNetwork::asn).toList(), true);
             updateProfiles(files);
@@ -64,6 +79,93 @@ public final class MoveCommand implements Callable<Integer> {
                             + fingerprint + "\".");
         }
         return ExitCode.OK;
+    }
+
+    /** Returns the networks that move to the new key. */
+    private List<StoredNetwork> replaceHostKey(NodeFiles files, NodeStore store)
+            throws IOException, InterruptedException {
+        Identity replacedIdentity = loadIntactIdentity(files);
+        Identity identity = Identity.generate();
+        List<StoredNetwork> networks = store.loadNetworks();
+        if (networks.size() > 1) {
+            Directory directory = directoryReader.readDirectory(files, identity, networks);
+            if (directory == null) {
+                throw new IOException("cannot read the log, which shows whether any of this node's " + networks.size()
+                        + " networks has left for another host; nothing has changed, so repeat the command later");
+            }
+            networks = omitDeparted(
+                    networks,
+                    directory,
+                    findOwnKey(files, replacedIdentity, directory, networks),
+                    store.loadMoveRequests());
+        }
+        if (replacedIdentity != null) {
+            MoveFile.saveKey(files.getDataDirectory(), replacedIdentity, networks);
+        }
+        // With the old host's key, both hosts would answer, each from its own budget.
+        identity.save(files.getHostKeyFile());
+        Files.deleteIfExists(files.config().resolvePath(RejoinFile.FILE_NAME));
+        return networks;
+    }
+
+    /** Returns null if the host key is missing or damaged, which a move repairs. */
+    private @Nullable Identity loadIntactIdentity(NodeFiles files) throws IOException {
+        try {
+            return Files.exists(files.getHostKeyFile()) ? Identity.load(files.getHostKeyFile()) : null;
+        } catch (BadInputException e) {
+            report.printProgress("warning: " + e.getMessage() + "; the node cannot fetch its standbys' last changes");
+            return null;
+        }
+    }
+
+    /**
+     * Returns the key under which the log binds this host to any of {@code networks}, or null. The profiles still name it
+     * if the key file is damaged, or if a move was interrupted after it had replaced that file.
+     */
+    private static @Nullable Fingerprint findOwnKey(
+            NodeFiles files, @Nullable Identity identity, Directory directory, List<StoredNetwork> networks)
+            throws IOException {
+        List<Fingerprint> candidates = new ArrayList<>();
+        if (identity != null) {
+            candidates.add(identity.getFingerprint());
+        }
+        for (Access access : Access.values()) {
+            if (Files.exists(files.getProfileFile(access))) {
+                candidates.add(ClientProfile.load(files.getProfileFile(access)).hostFingerprint());
+            }
+        }
+        return candidates.stream()
+                .filter(key -> networks.stream().anyMatch(network -> isHostedBy(directory, network.asn(), key)))
+                .findFirst()
+                .orElse(null);
+    }
+
+    private static boolean isHostedBy(Directory directory, int asn, Fingerprint host) {
+        int index = directory.findIndex(asn);
+        return index >= 0 && directory.isHostedBy(index, directory.findHostIndex(host));
+    }
+
+    /** A host that runs or is about to run some networks leaves those of other hosts alone. Any other host takes all. */
+    private List<StoredNetwork> omitDeparted(
+            List<StoredNetwork> networks, Directory directory, @Nullable Fingerprint ownKey, Set<Integer> movingAsns) {
+        if (ownKey == null && movingAsns.isEmpty()) {
+            return networks;
+        }
+        List<StoredNetwork> selected = new ArrayList<>();
+        for (StoredNetwork network : networks) {
+            int asn = network.asn();
+            int index = directory.findIndex(asn);
+            if (movingAsns.contains(asn)
+                    || index < 0
+                    || directory.getCommitterIndex(index) < 0
+                    || (ownKey != null && isHostedBy(directory, asn, ownKey))) {
+                selected.add(network);
+            } else {
+                report.printProgress(Asn.format(asn) + " stays on its other host; 'hopproof move --as "
+                        + Asn.toLong(asn) + "' takes it over.");
+            }
+        }
+        return selected;
     }
 
     private void updateProfiles(NodeFiles files) throws IOException {

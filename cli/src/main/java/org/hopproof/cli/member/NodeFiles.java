@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.OptionalLong;
 import java.util.concurrent.ExecutionException;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.hopproof.core.BadInputException;
 import org.hopproof.core.path.Asn;
 import org.hopproof.daemon.NodeConfig;
@@ -134,16 +135,24 @@ record NodeFiles(NodeConfig config) {
 
     /** Returns the log's security sequence number of {@code network}; empty if the log cannot be read or lacks it. */
     OptionalLong readLoggedSequence(StoredNetwork network) throws IOException, InterruptedException {
+        Directory directory = readDirectory(Identity.load(getHostKeyFile()), List.of(network));
+        int index = directory == null ? -1 : directory.findIndex(network.asn());
+        return directory == null || index < 0
+                ? OptionalLong.empty()
+                : OptionalLong.of(directory.getSecuritySequence(index));
+    }
+
+    /** Returns the log's present directory, or null if the keys of {@code networks} cannot read it. */
+    @Nullable
+    Directory readDirectory(Identity identity, List<StoredNetwork> networks) throws IOException, InterruptedException {
         try (LogClient log = RemoteLogClient.createForHost(
                 Federation.load(getFederationFile()),
-                Identity.load(getHostKeyFile()),
-                Map.of(network.asn(), network.keys()),
+                identity,
+                networks.stream().collect(Collectors.toMap(StoredNetwork::asn, StoredNetwork::keys)),
                 Environment.SYSTEM)) {
-            Directory directory = log.sync().get();
-            int index = directory.findIndex(network.asn());
-            return index < 0 ? OptionalLong.empty() : OptionalLong.of(directory.getSecuritySequence(index));
+            return log.sync().get();
         } catch (ExecutionException e) {
-            return OptionalLong.empty();
+            return null;
         }
     }
 

@@ -17,7 +17,6 @@ import org.hopproof.daemon.NodeConfig;
 import org.hopproof.gateway.client.ClientProfile;
 import org.hopproof.net.Clock;
 import org.hopproof.net.DurableFiles;
-import org.hopproof.net.FileTrees;
 import org.hopproof.net.Identity;
 import org.hopproof.prover.ProverGroup;
 import org.hopproof.prover.budget.BudgetGroup;
@@ -37,9 +36,15 @@ import org.hopproof.prover.store.SecretsRequest;
 import org.hopproof.prover.store.StoredNetwork;
 import org.jspecify.annotations.Nullable;
 
-/** Writes one backup into the files of a stopped node. What it replaces goes to a subdirectory of the data directory. */
+/** Writes one backup into the files of a stopped node, in one {@link RestoreTransaction}. */
 final class Restoration {
-    record Result(boolean needsMove, @Nullable Path archiveDirectory, List<String> warnings) {}
+    /** @param moveCommands what the operator must run before this host takes the networks over */
+    record Result(List<String> moveCommands, @Nullable Path archiveDirectory, List<String> warnings) {}
+
+    @FunctionalInterface
+    interface Step {
+        void run() throws IOException;
+    }
 
     /** Networks with what commands have queued for them. */
     private record StoreContent(
@@ -60,7 +65,7 @@ final class Restoration {
     private final Backup backup;
     private final Set<Integer> asns;
     private final List<String> warnings = new ArrayList<>();
-    private @Nullable Path archiveDirectory;
+    private boolean needsArchive;
 
     Restoration(Path configFile, NodeFiles files, Backup backup) {
         this.configFile = configFile;
@@ -69,54 +74,106 @@ final class Restoration {
         asns = backup.getAsns();
     }
 
-    /** Until the last step replaces the store, a failed restore can be repeated with the same result. */
-    Result restoreFiles(boolean isReplacing) throws IOException {
+    /**
+     * Restores all files or none. After a crash no store opens until the next call, which starts from the previous files.
+     *
+     * @param lastStep the caller's last write before the commit
+     * @param stepListener runs before each step, so that tests can inject faults
+     */
+    Result restoreFiles(boolean isReplacing, Step lastStep, Step stepListener) throws IOException {
         Path dataDirectory = files.getDataDirectory();
         DurableFiles.createSecretDirectory(dataDirectory);
+        RestoreTransaction transaction = new RestoreTransaction(configFile, files);
+        try (DataDirectoryLock ignored = DataDirectoryLock.acquire(dataDirectory)) {
+            transaction.rollBack();
+        }
         // An older store migrates only while nothing holds the lock.
         StoreContent previous = hasStore() ? readStore(isReplacing) : StoreContent.EMPTY;
-        // The key that an unfinished move has drawn stays, or the old host would go on beside this one.
-        boolean continuesMove = previous.movingAsns().stream().anyMatch(asns::contains) && !hasSavedHostKey();
-        boolean changesHostKey = isReplacing && backup.hostKey() != null && !hasSavedHostKey() && !continuesMove;
+        needsArchive = isReplacing;
         try (DataDirectoryLock ignored = DataDirectoryLock.acquire(dataDirectory)) {
-            Path unpacked = unpackFiles();
             try {
-                if (isReplacing) {
-                    archiveReplacedFiles(changesHostKey);
+                transaction.begin();
+                List<String> moveCommands = writeFiles(previous, isReplacing, stepListener);
+                runSteps(stepListener, lastStep, () -> RestoreTransaction.deletePath(getStagingDirectory()));
+                if (needsArchive) {
+                    return new Result(moveCommands, transaction.commitWithArchive(), warnings);
                 }
-                SharedSettings settings = loadSettings();
-                restoreHostKey();
-                boolean hasOtherKey = !hasSavedHostKey();
-                settings.restoreBackup(backup.sharedSettings(), asns, backup.hostKey() != null);
-                if (asns.stream().anyMatch(settings::isLost)) {
-                    warnings.add(
-                            "The backup lacks the enforcement settings, so the node rejects no route until you set them"
-                                    + " and run 'hopproof enforcement mode'.");
+                transaction.commit();
+                return new Result(moveCommands, null, warnings);
+            } catch (IOException | RuntimeException e) {
+                try {
+                    RestoreTransaction.deletePath(getStagingDirectory());
+                    transaction.rollBack();
+                } catch (IOException rollbackFailure) {
+                    e.addSuppressed(rollbackFailure);
                 }
-                restoreSettingFiles(changesHostKey, hasOtherKey);
-                if (hasOtherKey) {
-                    restoreLedgerImports(unpacked);
-                } else {
-                    restoreLedger(unpacked.resolve(ProverGroup.LEDGER_DIRECTORY));
-                }
-                if (continuesMove && backup.hostKey() != null) {
-                    MoveFile.saveKey(dataDirectory, loadSavedIdentity(unpacked), backup.networks());
-                }
-                StoreContent restored = mergeStores(previous, hasOtherKey, changesHostKey, readSavedLimits(unpacked));
-                writeStore(restored, isReplacing, unpacked);
-                return new Result(hasOtherKey && !restored.movingAsns().containsAll(asns), archiveDirectory, warnings);
-            } finally {
-                FileTrees.delete(unpacked);
+                throw e;
             }
         }
     }
 
+    /** Returns {@link Result#moveCommands}. */
+    private List<String> writeFiles(StoreContent previous, boolean isReplacing, Step stepListener) throws IOException {
+        // The key that an unfinished move has drawn stays, or the old host would go on beside this one.
+        boolean continuesMove = previous.movingAsns().stream().anyMatch(asns::contains) && !hasSavedHostKey();
+        boolean hasOtherNetworks = previous.networks().stream().anyMatch(network -> !asns.contains(network.asn()));
+        // So does the key of a host that has the backup's networks beside others.
+        boolean isSharedHost = hasOtherNetworks
+                && Files.exists(files.getHostKeyFile())
+                && asns.stream().anyMatch(asn -> previous.findNetwork(asn) != null);
+        boolean changesHostKey =
+                isReplacing && backup.hostKey() != null && !hasSavedHostKey() && !continuesMove && !isSharedHost;
+        Path unpacked = unpackFiles();
+        runSteps(stepListener, () -> deleteReplacedFiles(isReplacing, changesHostKey), this::restoreHostKey);
+        boolean hasOtherKey = !hasSavedHostKey();
+        BudgetSettings savedLimits = readSavedLimits(unpacked);
+        StoreContent restored = mergeStores(previous, hasOtherKey, changesHostKey, savedLimits);
+        runSteps(
+                stepListener,
+                () -> restoreSharedSettings(isReplacing),
+                () -> restoreSettingFiles(changesHostKey, hasOtherKey),
+                hasOtherKey
+                        ? () -> restoreLedgerImports(unpacked)
+                        : () -> restoreLedger(unpacked.resolve(ProverGroup.LEDGER_DIRECTORY)),
+                () -> writeStore(restored, isReplacing, unpacked));
+        if (continuesMove && backup.hostKey() != null) {
+            MoveFile.saveKey(files.getDataDirectory(), loadSavedIdentity(unpacked), backup.networks());
+        }
+        writeAdmissionIfMissing(restored.networks());
+        for (StoredNetwork saved : backup.networks()) {
+            if (savedLimits != null && !isForeign(saved, previous, hasOtherKey)) {
+                tightenConfiguredLimits(savedLimits);
+                break;
+            }
+        }
+        if (!hasOtherKey || restored.movingAsns().containsAll(asns)) {
+            return List.of();
+        }
+        // Without --as, 'move' replaces the key under which the other networks run.
+        return backup.hostKey() != null && !hasOtherNetworks && !continuesMove
+                ? List.of("hopproof move")
+                : asns.stream()
+                        .filter(asn -> !restored.movingAsns().contains(asn))
+                        .sorted()
+                        .map(asn -> "hopproof move --as " + Asn.toLong(asn))
+                        .toList();
+    }
+
+    private static void runSteps(Step stepListener, Step... steps) throws IOException {
+        for (Step step : steps) {
+            stepListener.run();
+            step.run();
+        }
+    }
+
+    private Path getStagingDirectory() {
+        return files.getDataDirectory().resolve(".restore");
+    }
+
     /** Returns a temporary directory with the backup's files that must be read from a disk. */
     private Path unpackFiles() throws IOException {
-        Path directory = files.getDataDirectory().resolve(".restore");
-        if (Files.exists(directory)) {
-            FileTrees.delete(directory);
-        }
+        Path directory = getStagingDirectory();
+        RestoreTransaction.deletePath(directory);
         DurableFiles.createSecretDirectory(directory);
         writeIfMissing(directory.resolve(NodeConfig.IDENTITY_FILE_NAME), backup.hostKey());
         writeIfMissing(directory.resolve(NodeFiles.CONFIG_NAME), backup.files().get(BackupCommand.CONFIG_ROLE));
@@ -173,46 +230,39 @@ final class Restoration {
         }
     }
 
-    private void archiveReplacedFiles(boolean changesHostKey) throws IOException {
-        Path target = getArchiveDirectory();
+    private void deleteReplacedFiles(boolean isReplacing, boolean changesHostKey) throws IOException {
         if (changesHostKey) {
-            // The store first, so that no node runs it under another key, and the key last, which a repetition
-            // compares.
-            NodeStore.moveFiles(files.getDataDirectory(), target);
-            archiveFile(files.getLedgerDirectory());
-            archiveFile(files.config().resolvePath(RejoinFile.FILE_NAME));
-            archiveFile(files.getHostKeyFile());
+            RestoreTransaction.deletePath(files.getLedgerDirectory());
+            RestoreTransaction.deletePath(files.config().resolvePath(RejoinFile.FILE_NAME));
+            RestoreTransaction.deletePath(files.getHostKeyFile());
         }
         for (Map.Entry<String, Path> file : files.mapSettingFiles().entrySet()) {
             // The node keeps the federation file current.
-            if (backup.files().containsKey(file.getKey()) && !file.getValue().equals(files.getFederationFile())) {
-                archiveFile(file.getValue());
+            if (isReplacing
+                    && backup.files().containsKey(file.getKey())
+                    && !file.getValue().equals(files.getFederationFile())) {
+                RestoreTransaction.deletePath(file.getValue());
             }
         }
-        DurableFiles.syncPath(target);
     }
 
-    private Path getArchiveDirectory() throws IOException {
-        if (archiveDirectory == null) {
-            archiveDirectory = Files.createTempDirectory(files.getDataDirectory(), "replaced-");
-        }
-        return archiveDirectory;
-    }
-
-    private void archiveFile(Path file) throws IOException {
-        if (Files.exists(file)) {
-            Files.move(file, getArchiveDirectory().resolve(file.getFileName()));
+    private void restoreSharedSettings(boolean isReplacing) throws IOException {
+        SharedSettings settings = loadSettings(isReplacing);
+        settings.restoreBackup(backup.sharedSettings(), asns, backup.hostKey() != null);
+        if (asns.stream().anyMatch(settings::isLost)) {
+            warnings.add("The backup lacks the enforcement settings, so the node rejects no route until you set them"
+                    + " and run 'hopproof enforcement mode'.");
         }
     }
 
-    private SharedSettings loadSettings() throws IOException {
+    private SharedSettings loadSettings(boolean isReplacing) throws IOException {
         try {
             return new SharedSettings(files.getDataDirectory(), Clock.SYSTEM);
         } catch (BadInputException e) {
-            if (archiveDirectory == null) {
+            if (!isReplacing) {
                 throw e;
             }
-            archiveFile(files.getDataDirectory().resolve(SharedSettings.FILE_NAME));
+            RestoreTransaction.deletePath(files.getDataDirectory().resolve(SharedSettings.FILE_NAME));
             return new SharedSettings(files.getDataDirectory(), Clock.SYSTEM);
         }
     }
@@ -238,15 +288,22 @@ final class Restoration {
         }
     }
 
+    /** The node writes the file only from keys that the log holds, so a revoked network would have none to send. */
+    private void writeAdmissionIfMissing(List<StoredNetwork> networks) throws IOException {
+        Path file = files.config().resolvePath(NodeFiles.ADMISSION_NAME);
+        if (networks.size() == 1 && !Files.exists(file)) {
+            networks.get(0).keys().createAdmission(networks.get(0).asn()).save(file);
+        }
+    }
+
     /** Keeps this host's own ledger unless the backup's has a later checkpoint. */
     private void restoreLedger(Path restored) throws IOException {
         Path ledgerDirectory = files.getLedgerDirectory();
         if (Files.exists(restored)
                 && (!Files.exists(ledgerDirectory)
                         || BudgetGroup.readCheckpoint(ledgerDirectory) < BudgetGroup.readCheckpoint(restored))) {
-            archiveFile(ledgerDirectory);
-            Files.move(restored, ledgerDirectory);
-            DurableFiles.syncPath(files.getDataDirectory());
+            needsArchive |= Files.exists(ledgerDirectory);
+            RestoreTransaction.mirrorPath(restored, ledgerDirectory);
         }
     }
 
@@ -274,16 +331,12 @@ final class Restoration {
         StoreContent kept = changesHostKey ? StoreContent.EMPTY : previous;
         List<StoredNetwork> networks = new ArrayList<>(kept.networks());
         networks.removeIf(network -> asns.contains(network.asn()));
-        boolean usesConfiguredLimits = false;
         for (StoredNetwork saved : backup.networks()) {
-            StoredNetwork replaced = previous.findNetwork(saved.asn());
-            boolean isJoining =
-                    hasOtherKey && replaced == null && saved.secrets().findHostPosition(files.loadFingerprint()) < 0;
-            usesConfiguredLimits |= !isJoining;
-            networks.add(isJoining ? keepLimits(saved, savedLimits) : keepCustomers(saved, replaced));
-        }
-        if (usesConfiguredLimits && savedLimits != null) {
-            tightenConfiguredLimits(savedLimits);
+            StoredNetwork merged = keepCustomers(saved, previous.findNetwork(saved.asn()));
+            networks.add(
+                    savedLimits != null && isForeign(saved, previous, hasOtherKey)
+                            ? keepLimits(merged, selectLimits(saved.asn(), previous, savedLimits))
+                            : merged);
         }
         return new StoreContent(
                 networks,
@@ -296,6 +349,24 @@ final class Restoration {
                         .toList());
     }
 
+    /** Returns whether the {@code [budget]} table of this host may never have applied to {@code saved}. */
+    private boolean isForeign(StoredNetwork saved, StoreContent previous, boolean hasOtherKey) throws IOException {
+        boolean isSuccessor = backup.hostKey() != null
+                && previous.findNetwork(saved.asn()) != null
+                && previous.networks().stream().allMatch(network -> asns.contains(network.asn()));
+        return hasOtherKey && !isSuccessor && saved.secrets().findHostPosition(files.loadFingerprint()) < 0;
+    }
+
+    /** A replaced network that has run under this host's {@code [budget]} table may have later limits than the backup. */
+    private BudgetSettings selectLimits(int asn, StoreContent previous, BudgetSettings savedLimits) {
+        StoredNetwork replaced = previous.findNetwork(asn);
+        return replaced == null
+                        || previous.movingAsns().contains(asn)
+                        || BudgetState.decode(replaced.budgetState()).hasSettingsOverride()
+                ? savedLimits
+                : savedLimits.selectStricter(files.config().budget);
+    }
+
     /** The replaced store may have later changes of customers, which the log does not show. */
     private static StoredNetwork keepCustomers(StoredNetwork saved, @Nullable StoredNetwork replaced) {
         return replaced == null
@@ -306,10 +377,10 @@ final class Restoration {
     }
 
     /** A network that joins a host with another {@code [budget]} table takes its own limits along, as an override. */
-    private StoredNetwork keepLimits(StoredNetwork network, @Nullable BudgetSettings saved) {
+    private StoredNetwork keepLimits(StoredNetwork network, BudgetSettings saved) {
         NetworkSecrets secrets = network.secrets();
         BudgetState state = BudgetState.decode(secrets.budgetState());
-        if (saved == null || saved.equals(files.config().budget) || state.hasSettingsOverride()) {
+        if (saved.equals(files.config().budget) || state.hasSettingsOverride()) {
             return network;
         }
         warnings.add(Asn.format(network.asn()) + " keeps the limits of the backup, which differ from [budget] here;"
@@ -322,42 +393,30 @@ final class Restoration {
         NodeConfig config = files.config();
         BudgetSettings stricter = saved.selectStricter(config.budget);
         if (!stricter.equals(config.budget)) {
-            Files.copy(configFile, getArchiveDirectory().resolve(configFile.getFileName()));
+            needsArchive = true;
             config.budget = stricter;
             config.save(configFile);
             warnings.add("[budget] in " + configFile + " now has the stricter of its limits and the backup's.");
         }
     }
 
-    /** A readable store is copied to the archive, and then replaced in one step. */
+    /** Builds the store in {@code stagingDirectory}, because none opens in the data directory before the commit. */
     private void writeStore(StoreContent content, boolean isReplacing, Path stagingDirectory) throws IOException {
-        Path dataDirectory = files.getDataDirectory();
+        Path storeFile = files.getDataDirectory().resolve(NodeStore.FILE_NAME);
+        Path stagedFile = stagingDirectory.resolve(NodeStore.FILE_NAME);
         if (hasStore() && !isReplacing) {
-            try (NodeStore store = files.openStore()) {
-                store.saveNetworks(content.networks());
-                saveRequests(store, backup.requests(), content.movingAsns());
-            }
-            return;
+            RestoreTransaction.mirrorPath(storeFile, stagedFile);
+        } else {
+            NodeStore.create(stagingDirectory, List.of());
         }
-        NodeStore.create(stagingDirectory, content.networks());
         try (NodeStore store = NodeStore.open(stagingDirectory)) {
-            saveRequests(store, content.requests(), content.movingAsns());
+            store.saveNetworks(content.networks());
+            store.restoreRequests(content.requests());
+            store.setMoveRequested(content.movingAsns(), true);
         }
-        Path storeFile = dataDirectory.resolve(NodeStore.FILE_NAME);
-        if (hasStore()) {
-            Path archived = Files.copy(storeFile, getArchiveDirectory().resolve(NodeStore.FILE_NAME));
-            DurableFiles.syncPath(archived);
-            DurableFiles.syncPath(getArchiveDirectory());
-        }
-        archiveFile(dataDirectory.resolve(NodeStore.FILE_NAME + "-journal"));
-        Files.move(stagingDirectory.resolve(NodeStore.FILE_NAME), storeFile, StandardCopyOption.ATOMIC_MOVE);
-        DurableFiles.syncPath(dataDirectory);
-    }
-
-    private static void saveRequests(NodeStore store, List<SecretsRequest.Queued> requests, List<Integer> movingAsns)
-            throws IOException {
-        store.restoreRequests(requests);
-        store.setMoveRequested(movingAsns, true);
+        RestoreTransaction.deletePath(files.getDataDirectory().resolve(NodeStore.JOURNAL_NAME));
+        Files.move(stagedFile, storeFile, StandardCopyOption.ATOMIC_MOVE);
+        DurableFiles.syncPath(files.getDataDirectory());
     }
 
     /** Returns whether it wrote {@code file}. */

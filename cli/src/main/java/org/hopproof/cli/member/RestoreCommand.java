@@ -29,7 +29,7 @@ public final class RestoreCommand implements Callable<Integer> {
     @Option(names = "--input", required = true, paramLabel = "FILE", description = "A file written by 'backup'.")
     private Path inputFile;
 
-    @Option(names = "--replace", description = "First moves the files that the backup replaces to a subdirectory.")
+    @Option(names = "--replace", description = "First copies the files that the backup replaces to a subdirectory.")
     private boolean isReplacing;
 
     @Mixin
@@ -54,16 +54,21 @@ public final class RestoreCommand implements Callable<Integer> {
                     + " federation.toml there first; a node.toml with only 'version = 1' gives the default addresses");
         }
         Restoration restoration = new Restoration(config.getFile(), config.loadFiles(), backup);
-        Restoration.Result result = restoration.restoreFiles(isReplacing);
         String opening = usedPassphrase.get();
-        if (opening != null) {
-            PassphraseOption.saveDefaultIfMissing(config.getFile(), opening);
-        }
+        Restoration.Result result = restoration.restoreFiles(
+                isReplacing,
+                () -> {
+                    if (opening != null) {
+                        PassphraseOption.saveDefaultIfMissing(config.getFile(), opening);
+                    }
+                },
+                () -> {});
+        boolean needsMove = !result.moveCommands().isEmpty();
         Path replaced = result.archiveDirectory();
         report.printReport(
                 new Report(
                         backup.networks().size(),
-                        result.needsMove(),
+                        needsMove,
                         replaced == null ? null : replaced.toString(),
                         result.warnings()),
                 "Restored " + backup.networks().size() + " network(s)."
@@ -71,8 +76,9 @@ public final class RestoreCommand implements Callable<Integer> {
                         + result.warnings().stream()
                                 .map(warning -> "\n" + warning)
                                 .collect(Collectors.joining())
-                        + (result.needsMove()
-                                ? "\nThe host key is not the backup's. To run them here, use 'hopproof move'."
+                        + (needsMove
+                                ? "\nThe host key is not the backup's. To run them here, use '"
+                                        + String.join("' and '", result.moveCommands()) + "'."
                                 : "")
                         + "\nStart the node. 'hopproof status' then says what has changed since the backup, and"
                         + " what to do about it.");

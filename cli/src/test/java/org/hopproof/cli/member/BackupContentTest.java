@@ -7,16 +7,10 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.HashMap;
-import java.util.HexFormat;
-import java.util.List;
-import java.util.Map;
-import java.util.Set;
-import java.util.stream.Stream;
-import org.hopproof.core.crypto.Sha256;
 import org.hopproof.core.policy.Policy;
 import org.hopproof.daemon.NodeConfig;
 import org.hopproof.gateway.client.ClientProfile;
+import org.hopproof.log.directory.Admission;
 import org.hopproof.net.Clock;
 import org.hopproof.net.FileTrees;
 import org.hopproof.net.Fingerprint;
@@ -27,7 +21,6 @@ import org.hopproof.prover.budget.LedgerImport;
 import org.hopproof.prover.replication.SharedSettings;
 import org.hopproof.prover.store.Access;
 import org.hopproof.prover.store.Backup;
-import org.hopproof.prover.store.Database;
 import org.hopproof.prover.store.NodeStore;
 import org.hopproof.prover.store.StoredNetwork;
 import org.hopproof.router.enforcement.Enforcement;
@@ -36,11 +29,7 @@ import org.hopproof.router.enforcement.Mode;
 import org.junit.jupiter.api.Test;
 
 /** What a backup carries, and what a restore keeps. */
-class BackupContentTest extends MemberTestBase {
-    /** Files that are compared by table, or hold no state of a network. */
-    private static final Set<String> UNCOMPARED_FILE_NAMES =
-            Set.of(NodeStore.FILE_NAME, "node.db-journal", NodeFiles.ADMISSION_NAME);
-
+class BackupContentTest extends RestoreTestBase {
     @Test
     void restoresEveryFileAndTable() throws IOException {
         Prover prover = startNode(nodeDirectory);
@@ -111,12 +100,6 @@ class BackupContentTest extends MemberTestBase {
         assertThat(NodeConfig.load(getConfig(oldDisk)).budget).isEqualTo(new BudgetSettings(0, 12, 0, 2));
     }
 
-    private static void configureLimits(Path directory, BudgetSettings limits) throws IOException {
-        NodeConfig config = NodeConfig.load(getConfig(directory));
-        config.budget = limits;
-        config.save(getConfig(directory));
-    }
-
     @Test
     void aNewerBackupContinuesAnUnfinishedMove() throws IOException {
         Prover prover = startNode(nodeDirectory);
@@ -173,6 +156,16 @@ class BackupContentTest extends MemberTestBase {
     }
 
     @Test
+    void restoreOnAnEmptyMachineWritesTheAdmissionRequest() throws IOException {
+        saveBackup();
+
+        assertThat(Admission.load(restoreOnAnotherMachine().resolve(NodeFiles.ADMISSION_NAME))
+                        .signingKey())
+                .isEqualTo(Admission.load(nodeDirectory.resolve(NodeFiles.ADMISSION_NAME))
+                        .signingKey());
+    }
+
+    @Test
     void theRestoredPassphraseOpensLaterBackups() throws IOException {
         saveBackup();
         Path laterBackup = root.resolve("later.backup");
@@ -188,34 +181,6 @@ class BackupContentTest extends MemberTestBase {
         Object[] arguments = {"--config", getConfig(nodeDirectory), "--output", backupFile, "--replace"};
         assertThat(runCommand(new BackupCommand(), arguments)).contains("NEW passphrase");
         assertThat(runCommand(new BackupCommand(), arguments)).doesNotContain("NEW passphrase");
-    }
-
-    private Path addToAnotherHost() {
-        Path target = root.resolve("other");
-        runInit("--as", "64501", "--directory", target);
-        runCommand(
-                new BackupCommand(),
-                "--config",
-                getConfig(nodeDirectory),
-                "--output",
-                backupFile,
-                "--as",
-                "4200000000");
-        restoreBackup(target);
-        return target;
-    }
-
-    private void restoreBackup(Path directory, Object... options) {
-        Stream<Object> arguments = Stream.of(
-                "--config",
-                getConfig(directory),
-                "--input",
-                backupFile,
-                "--passphrase-file",
-                nodeDirectory.resolve("backup.passphrase"));
-        runCommand(
-                new RestoreCommand(),
-                Stream.concat(arguments, Stream.of(options)).toArray());
     }
 
     private static Enforcement openEnforcement(Path directory) throws IOException {
@@ -239,40 +204,5 @@ class BackupContentTest extends MemberTestBase {
     private static String readCredential(Path directory, Access access) throws IOException {
         return ClientProfile.load(NodeFiles.load(getConfig(directory)).getProfileFile(access))
                 .credential();
-    }
-
-    /** Returns the SHA-256 of every file that is not empty, so that a new kind of file fails the comparison. */
-    private static Map<Path, String> readFiles(Path directory) throws IOException {
-        Map<Path, String> hashes = new HashMap<>();
-        try (Stream<Path> files = Files.walk(directory)) {
-            for (Path file : files.filter(Files::isRegularFile).toList()) {
-                if (Files.size(file) > 0
-                        && !UNCOMPARED_FILE_NAMES.contains(file.getFileName().toString())) {
-                    hashes.put(
-                            directory.relativize(file),
-                            HexFormat.of().formatHex(Sha256.hash(Files.readAllBytes(file))));
-                }
-            }
-        }
-        return hashes;
-    }
-
-    /** Returns the rows of every table of the store. */
-    private static Map<String, List<String>> readTables(Path directory) throws IOException {
-        Map<String, List<String>> tables = new HashMap<>();
-        try (Database database = new Database(directory.resolve("data").resolve(NodeStore.FILE_NAME))) {
-            for (String name : database.queryRows(
-                    "SELECT name FROM sqlite_schema WHERE type = 'table'", row -> row.getString(1))) {
-                tables.put(name, database.queryRows("SELECT * FROM " + name + " ORDER BY 1", row -> {
-                    StringBuilder text = new StringBuilder();
-                    for (int column = 1; column <= row.getMetaData().getColumnCount(); column++) {
-                        text.append(HexFormat.of().formatHex(row.getBytes(column)))
-                                .append(' ');
-                    }
-                    return text.toString();
-                }));
-            }
-        }
-        return tables;
     }
 }

@@ -30,7 +30,7 @@ class NetworkBackupLedgerTest extends MemberTestBase {
                 backupFile,
                 "--passphrase-file",
                 nodeDirectory.resolve("backup.passphrase"));
-        runCommand(new MoveCommand(), "--config", getConfig(target));
+        runCommand(new MoveCommand((files, identity, networks) -> log.getDirectory()), "--config", getConfig(target));
 
         assertThat(startNode(target).getBudget().createReport().parseStatus())
                 .as("the status of the budget")

@@ -84,6 +84,7 @@ public record RejoinFile(int version, String hostKey, HostRecord host, List<Host
         if (!Files.exists(file) || Files.exists(dataDirectory.resolve(NodeStore.FILE_NAME))) {
             return;
         }
+        NodeStore.checkRestoreFinished(dataDirectory);
         RejoinFile rejoin = load(file);
         rejoin.restoreHostKey(hostKeyFile);
         try (Transport transport = new Transport("rejoin", 1, interceptor)) {

@@ -26,6 +26,10 @@ import org.hopproof.net.Fingerprint;
  */
 public final class NodeStore implements Closeable {
     public static final String FILE_NAME = "node.db";
+    public static final String JOURNAL_NAME = FILE_NAME + "-journal";
+
+    /** While the data directory has this entry, the node's files are a mix of those before and after a restore. */
+    public static final String UNFINISHED_RESTORE_NAME = "unfinished-restore";
 
     private static final int FORMAT_VERSION = 4;
     private static final String RESTORE_ACTION = "; stop the node and run 'hopproof restore --replace' with a backup";
@@ -68,7 +72,7 @@ public final class NodeStore implements Closeable {
             });
         }
         Files.deleteIfExists(dataDirectory.resolve(FILE_NAME + ".new-journal"));
-        Files.deleteIfExists(dataDirectory.resolve(FILE_NAME + "-journal"));
+        Files.deleteIfExists(dataDirectory.resolve(JOURNAL_NAME));
         Files.move(temporaryFile, file);
         DurableFiles.syncPath(dataDirectory);
     }
@@ -128,6 +132,7 @@ public final class NodeStore implements Closeable {
 
     /** Opens the store in {@code dataDirectory}, migrating versions 1 to 3. The message of a failure says what the operator must do. */
     public static NodeStore open(Path dataDirectory) throws IOException {
+        checkRestoreFinished(dataDirectory);
         Path file = dataDirectory.resolve(FILE_NAME);
         if (!Files.exists(file)) {
             throw new BadInputException(
@@ -167,12 +172,11 @@ public final class NodeStore implements Closeable {
                 : new DamagedStoreException(failure.getMessage() + RESTORE_ACTION, failure);
     }
 
-    /** Moves the files of a closed store, which may be missing or corrupt, to {@code targetDirectory}. */
-    public static void moveFiles(Path dataDirectory, Path targetDirectory) throws IOException {
-        for (String name : List.of(FILE_NAME + "-journal", FILE_NAME)) {
-            if (Files.exists(dataDirectory.resolve(name))) {
-                Files.move(dataDirectory.resolve(name), targetDirectory.resolve(name));
-            }
+    /** Raises {@link BadInputException} if a restore into {@code dataDirectory} has not finished. */
+    public static void checkRestoreFinished(Path dataDirectory) {
+        if (Files.exists(dataDirectory.resolve(UNFINISHED_RESTORE_NAME))) {
+            throw new BadInputException(
+                    "a restore into " + dataDirectory + " has not finished; run the same 'hopproof restore' again");
         }
     }
 
