@@ -77,6 +77,9 @@ public final class SettingsCoordinator {
             budgets = newBudgets;
             startGenerations = provers.stream()
                     .collect(Collectors.toMap(Prover::getAsn, prover -> readGenerations(prover, directory)));
+            partnerTable
+                    .getPartners()
+                    .forEach(partner -> syncedGenerations.put(partner.getHost().fingerprint(), 0L));
             ownStartGeneration = readGeneration(partnerTable.getLocalFingerprint(), directory);
             requestedGeneration = ownStartGeneration;
             startGeneration = movingAsns.stream()
@@ -144,7 +147,21 @@ public final class SettingsCoordinator {
 
     /** Fetches from each host whose new generation in {@code directory} the settings lack. Call it after each sync. */
     void handleSync(Directory directory) {
-        for (Partner partner : isStarted ? partnerTable.getPartners() : List.<Partner>of()) {
+        SharedSettings known = settings;
+        if (known == null || !isStarted) {
+            return;
+        }
+        List<Partner> partners = partnerTable.getPartners();
+        for (Fingerprint host : List.copyOf(syncedGenerations.keySet())) {
+            if (partners.stream()
+                    .noneMatch(partner -> partner.getHost().fingerprint().equals(host))) {
+                // A disk from before the removed host was added would not compare itself with that host.
+                syncedGenerations.remove(host);
+                known.raiseGeneration(readGeneration(host, directory));
+                requestCheckpoint();
+            }
+        }
+        for (Partner partner : partners) {
             Fingerprint host = partner.getHost().fingerprint();
             Long generation = readGeneration(host, directory);
             if (!generation.equals(syncedGenerations.put(host, generation))

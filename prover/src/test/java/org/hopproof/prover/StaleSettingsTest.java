@@ -8,11 +8,13 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Set;
+import org.hopproof.log.directory.Directory;
 import org.hopproof.net.Clock;
 import org.hopproof.net.FileTrees;
 import org.hopproof.net.KnownIssue;
 import org.hopproof.net.WallClock;
 import org.hopproof.prover.ProverFixture.TestHost;
+import org.hopproof.prover.budget.HostCheckpoint;
 import org.hopproof.prover.replication.Replicator;
 import org.hopproof.prover.replication.SharedSettings;
 import org.hopproof.prover.store.SecretsRequest;
@@ -72,7 +74,7 @@ class StaleSettingsTest extends StandbyTestBase {
     void runningHostOnlyReportsFromAMissedChangeUntilItHasIt() throws IOException {
         setMode(first, "enforce");
         waitUntil(() -> "enforce".equals(findTrustedMode(second)));
-        waitUntilMarkersAreExchanged();
+        waitUntilModeIsReplicated();
         setPartitioned(true);
         setMode(first, "report_only");
         waitUntil(() -> findTrustedMode(second) == null);
@@ -86,7 +88,7 @@ class StaleSettingsTest extends StandbyTestBase {
     @Test
     void hostThatCannotWriteStopsTrustingItsReplacedMode() throws IOException {
         setMode(first, "enforce");
-        waitUntilMarkersAreExchanged();
+        waitUntilModeIsReplicated();
         Path file = second.dataDirectory.resolve(SharedSettings.FILE_NAME);
         Files.delete(file);
         Files.createDirectories(file.resolve("blocking"));
@@ -100,7 +102,7 @@ class StaleSettingsTest extends StandbyTestBase {
     @Test
     void missedChangeOutlastsTheRemovalOfItsHostAndARestartUntilAModeIsSet() throws IOException {
         setMode(first, "enforce");
-        waitUntilMarkersAreExchanged();
+        waitUntilModeIsReplicated();
         setPartitioned(true);
         setMode(second, "report_only");
         waitUntil(() -> findTrustedMode(first) == null);
@@ -141,9 +143,38 @@ class StaleSettingsTest extends StandbyTestBase {
         waitUntil(() -> "enforce".equals(findTrustedMode(first)) && "enforce".equals(findTrustedMode(second)));
     }
 
-    private void waitUntilMarkersAreExchanged() {
-        SharedSettings firstSettings = first.replication.sharedSettings();
-        waitUntil(() -> firstSettings.includesGeneration(1, second.fingerprint, firstSettings.getGeneration()));
+    /** The copy's host may be cut off before it confirms, and its number in the log must then not look like a change. */
+    @Test
+    void copyOfAChangeRaisesNoGeneration() throws IOException {
+        setMode(first, "enforce");
+        waitUntilModeIsReplicated();
+
+        assertThat(second.replication.sharedSettings().getGeneration()).isZero();
+    }
+
+    @Test
+    void diskFromBeforeARemovedHostLacksThatHostsChange() throws IOException {
+        setMode(second, "report_only");
+        waitUntil(() -> "report_only".equals(findTrustedMode(first)) && readLoggedGeneration(second) > 0);
+        second.stop();
+        submitRequest(first, SecretsRequest.removeHost(second.fingerprint));
+        waitUntil(() -> readLoggedGeneration(first) > 0);
+        first.stop();
+        FileTrees.delete(first.dataDirectory);
+        FileTrees.copySecret(diskWithoutStandby, first.dataDirectory);
+        startWithClock(first, Clock.SYSTEM);
+
+        assertThat(first.replication.sharedSettings().isLost(1)).isTrue();
+    }
+
+    private long readLoggedGeneration(TestHost host) {
+        Directory directory = fixture.log.getDirectory();
+        return HostCheckpoint.read(directory, directory.findHostIndex(host.fingerprint))
+                .settingsGeneration();
+    }
+
+    private void waitUntilModeIsReplicated() {
+        waitUntil(() -> first.group.countUnreplicated() == 0 && "enforce".equals(findTrustedMode(second)));
     }
 
     /** Returns null if the host has no mode, or has marked its settings as lost. */

@@ -6,7 +6,7 @@ import org.hopproof.net.Fingerprint;
 import org.hopproof.prover.replication.SharedSettings.Entry;
 
 /**
- * The version vector of one network's {@link SharedSettings}. A <b>generation</b> is the time of a host's latest change
+ * The version vector of one network's {@link SharedSettings}. A <b>generation</b> is the time of a host's latest own change
  * in seconds. A host's <b>marker</b> says that the entries include all that the host had at a generation. Markers are
  * entries themselves, so backups carry them, and version 0.3.0 stores and forwards them without reading them.
  */

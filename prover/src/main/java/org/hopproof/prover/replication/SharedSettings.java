@@ -223,7 +223,7 @@ public final class SharedSettings {
 
     void saveIfUnsaved() throws IOException {
         if (isUnsaved.get()) {
-            mergeEntries(Map.of(), Set.of());
+            mergeEntries(Map.of(), Set.of(), false);
         }
     }
 
@@ -275,7 +275,7 @@ public final class SharedSettings {
         saveIfUnsaved();
     }
 
-    /** Continues from {@code minGeneration} if that is higher, as that of a host which this one has replaced. */
+    /** Continues from {@code minGeneration} if that is higher, as that of a host which has left its networks. */
     public void raiseGeneration(long minGeneration) {
         if (minGeneration > generation) {
             applyMarkers(new HashMap<>(), minGeneration);
@@ -342,7 +342,7 @@ public final class SharedSettings {
      */
     public synchronized void changeValues(int asn, Set<String> assignedKeys, Consumer<Map<String, String>> editor)
             throws IOException {
-        mergeEntries(Map.of(Asn.toLong(asn), computeChanges(asn, assignedKeys, editor)), Set.of());
+        mergeEntries(Map.of(Asn.toLong(asn), computeChanges(asn, assignedKeys, editor)), Set.of(), true);
     }
 
     /** Like {@link #changeValues}, for a change by which the operator accepts the values, so that they are not lost. */
@@ -351,7 +351,7 @@ public final class SharedSettings {
         Map<String, Entry> changes = computeChanges(asn, assignedKeys, editor);
         findUnmetRequirements(asn, getSnapshot(asn))
                 .forEach((host, required) -> changes.putAll(Generations.createMarker(host, required)));
-        mergeEntries(Map.of(Asn.toLong(asn), changes), Set.of(asn));
+        mergeEntries(Map.of(Asn.toLong(asn), changes), Set.of(asn), true);
     }
 
     private Map<String, Entry> computeChanges(int asn, Set<String> assignedKeys, Consumer<Map<String, String>> editor) {
@@ -370,11 +370,18 @@ public final class SharedSettings {
         return changes;
     }
 
-    /** @param confirmedAsns the networks that then leave {@link #lostAsns} */
-    private synchronized void mergeEntries(Map<Long, Map<String, Entry>> changes, Set<Integer> confirmedAsns)
-            throws IOException {
+    /**
+     * @param confirmedAsns the networks that then leave {@link #lostAsns}
+     * @param isUnlogged whether no other host logs these changes: they are this host's own, or from version 0.3.0. A
+     *     generation for a mere copy would look like a change to a host that has not heard of the copy
+     */
+    private synchronized void mergeEntries(
+            Map<Long, Map<String, Entry>> changes, Set<Integer> confirmedAsns, boolean isUnlogged) throws IOException {
         Map<Integer, Snapshot> changed = computeSnapshots(changes);
-        long newGeneration = Math.max(generation, computeGeneration(changed.values()));
+        List<Snapshot> withNewValues = changed.values().stream()
+                .filter(snapshot -> isUnlogged && snapshot.valueRevision() == snapshot.revision())
+                .toList();
+        long newGeneration = Math.max(generation, computeGeneration(withNewValues));
         Set<Integer> stillLost = new HashSet<>(lostAsns);
         if (stillLost.removeAll(confirmedAsns) || !changed.isEmpty() || isUnsaved.get()) {
             addOwnMarkers(changed, newGeneration);
@@ -518,7 +525,7 @@ public final class SharedSettings {
             }
         }
         if (!asns.isEmpty()) {
-            mergeEntries(document.networks(), Set.of());
+            mergeEntries(document.networks(), Set.of(), document.wallMillis() == null);
             if (document.wallMillis() == null) {
                 return new byte[0];
             }
@@ -545,7 +552,8 @@ public final class SharedSettings {
                     changes.keySet().stream()
                             .filter(asn -> !lostNetworks.contains(asn))
                             .map(Asn::fromLong)
-                            .collect(Collectors.toSet()));
+                            .collect(Collectors.toSet()),
+                    document.wallMillis() == null);
         }
     }
 
