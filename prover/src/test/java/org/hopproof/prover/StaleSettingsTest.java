@@ -86,17 +86,23 @@ class StaleSettingsTest extends StandbyTestBase {
 
     /** A directory at the file's path makes its write fail, as a full disk does. */
     @Test
-    void hostThatCannotWriteStopsTrustingItsReplacedMode() throws IOException {
+    void hostThatCannotWriteFollowsAChangeWithoutConfirmingIt() throws IOException {
         setMode(first, "enforce");
         waitUntilModeIsReplicated();
         Path file = second.dataDirectory.resolve(SharedSettings.FILE_NAME);
-        Files.delete(file);
-        Files.createDirectories(file.resolve("blocking"));
+        synchronized (second.replication.sharedSettings()) {
+            Files.delete(file);
+            Files.createDirectories(file.resolve("blocking"));
+        }
         setMode(first, "report_only");
-        waitUntil(() -> findTrustedMode(second) == null);
-
-        FileTrees.delete(file);
         waitUntil(() -> "report_only".equals(findTrustedMode(second)));
+        assertThat(first.group.countUnreplicated()).isEqualTo(1);
+
+        Files.delete(file.resolve("blocking"));
+        Files.delete(file);
+        waitUntil(() -> first.group.countUnreplicated() == 0);
+        assertThat(new SharedSettings(second.dataDirectory, Clock.SYSTEM).getValues(1))
+                .containsEntry(KEY, "report_only");
     }
 
     @Test

@@ -105,7 +105,7 @@ public final class SharedSettings {
     /** The generations that the log has shown, by ASN and host. Written without the lock, which a hung disk holds. */
     private final Map<Integer, Map<Fingerprint, Long>> requiredGenerations = new ConcurrentHashMap<>();
 
-    /** Whether a requirement or a marker is in effect that the file lacks. */
+    /** Whether a requirement or an entry is in effect that the file lacks. */
     private final AtomicBoolean isUnsaved = new AtomicBoolean();
 
     /** Each other host's wall clock minus this one's monotonic clock, at its last message. */
@@ -271,18 +271,18 @@ public final class SharedSettings {
             // Also for a network that the log does not bind to this host now, as after a second admission.
             localAsns.forEach(asn -> requireGeneration(asn, host, ownGeneration));
         }
-        applyMarkers(computeSnapshots(markers), minGeneration);
+        applyUnsaved(computeSnapshots(markers), minGeneration);
         saveIfUnsaved();
     }
 
     /** Continues from {@code minGeneration} if that is higher, as that of a host which has left its networks. */
     public void raiseGeneration(long minGeneration) {
         if (minGeneration > generation) {
-            applyMarkers(new HashMap<>(), minGeneration);
+            applyUnsaved(new HashMap<>(), minGeneration);
         }
     }
 
-    private synchronized void applyMarkers(Map<Integer, Snapshot> changed, long minGeneration) {
+    private synchronized void applyUnsaved(Map<Integer, Snapshot> changed, long minGeneration) {
         generation = Math.max(generation, minGeneration);
         addOwnMarkers(changed, generation);
         networks.putAll(changed);
@@ -386,6 +386,19 @@ public final class SharedSettings {
         if (stillLost.removeAll(confirmedAsns) || !changed.isEmpty() || isUnsaved.get()) {
             addOwnMarkers(changed, newGeneration);
             saveState(changed, newGeneration, stillLost);
+        }
+    }
+
+    /** Like {@link #mergeEntries}, but another host has acknowledged the changes, so they apply even if the write fails. */
+    private synchronized void mergeCopy(
+            Map<Long, Map<String, Entry>> changes, Set<Integer> confirmedAsns, boolean isUnlogged) throws IOException {
+        try {
+            mergeEntries(changes, confirmedAsns, isUnlogged);
+        } catch (IOException e) {
+            Map<Integer, Snapshot> changed = computeSnapshots(changes);
+            applyUnsaved(changed, isUnlogged ? computeGeneration(changed.values()) : 0);
+            notifyListeners(changed.keySet());
+            throw e;
         }
     }
 
@@ -525,7 +538,7 @@ public final class SharedSettings {
             }
         }
         if (!asns.isEmpty()) {
-            mergeEntries(document.networks(), Set.of(), document.wallMillis() == null);
+            mergeCopy(document.networks(), Set.of(), document.wallMillis() == null);
             if (document.wallMillis() == null) {
                 return new byte[0];
             }
@@ -547,7 +560,7 @@ public final class SharedSettings {
             Set<Long> lostNetworks = Objects.requireNonNullElse(document.lostNetworks(), Set.of());
             Map<Long, Map<String, Entry>> changes = new HashMap<>(document.networks());
             changes.keySet().removeIf(asn -> !sharedAsns.contains(Asn.fromLong(asn)));
-            mergeEntries(
+            mergeCopy(
                     changes,
                     changes.keySet().stream()
                             .filter(asn -> !lostNetworks.contains(asn))
