@@ -160,7 +160,12 @@ public final class NodeDaemon implements Closeable {
         Path identityFile = dataDirectory.resolve(NodeConfig.IDENTITY_FILE_NAME);
         boolean isRejoining = !Files.exists(dataDirectory.resolve(NodeStore.FILE_NAME));
         RejoinFile.restoreIfEmpty(
-                config.resolvePath(RejoinFile.FILE_NAME), dataDirectory, identityFile, environment.interceptor());
+                config.resolvePath(RejoinFile.FILE_NAME),
+                dataDirectory,
+                identityFile,
+                environment.interceptor(),
+                config.replicationListen,
+                hostKey -> RemoteLogClient.createForBoundHost(federation, hostKey, environment));
         MoveFile.fetchLastChanges(dataDirectory, environment);
         Map<Integer, NetworkKeys> keys;
         try (NodeStore store = NodeStore.open(dataDirectory)) {

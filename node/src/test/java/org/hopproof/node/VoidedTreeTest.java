@@ -99,7 +99,12 @@ class VoidedTreeTest {
         RejoinFile.create(second.identity(), records.get(1), List.of(records.get(0)), 1)
                 .save(getRejoinFile(second));
         RejoinFile.restoreIfEmpty(
-                getRejoinFile(second), dataDirectory, dataDirectory.resolve("host.pem"), Transport.Interceptor.NONE);
+                getRejoinFile(second),
+                dataDirectory,
+                dataDirectory.resolve("host.pem"),
+                Transport.Interceptor.NONE,
+                null,
+                identity -> log);
         // Verifiers prefer the first host to a standby that is warming up, whatever the round trips.
         CompletableFuture<Void> warmUpStart = new CompletableFuture<>();
         Host standby = Host.start(second, log, Environment.SYSTEM, host -> {

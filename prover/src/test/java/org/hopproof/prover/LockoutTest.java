@@ -8,18 +8,34 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import org.hopproof.log.directory.Commands;
 import org.hopproof.log.directory.Directory;
 import org.hopproof.net.Fingerprint;
 import org.hopproof.net.Identity;
+import org.hopproof.prover.ProverFixture.TestHost;
 import org.hopproof.prover.budget.HostCheckpoint;
 import org.hopproof.prover.store.SecretsRequest;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Losses after which a host must still start, or take its network. */
 class LockoutTest extends StandbyTestBase {
+    @Test
+    @Timeout(value = 2, unit = TimeUnit.MINUTES)
+    void emptyDiskFindsAHostThatWasAddedInItsAbsence() throws IOException {
+        second.stop();
+        TestHost third = createStandby();
+        submitRequest(third, SecretsRequest.removeHost(first.fingerprint));
+        first.stop();
+        restartOn(second, null);
+
+        waitUntil(() -> withProviders(1, 2).equals(findDecidingPolicy(second)));
+        assertThat(second.getProver(1).setPolicy(withProviders(1, 3)).join()).isEqualTo(2);
+    }
+
     @Test
     void twoHostsThatAreBothBehindFinishTheirStart() throws IOException {
         Path firstDisk = copyDisk(first);

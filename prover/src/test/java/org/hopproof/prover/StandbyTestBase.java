@@ -187,7 +187,9 @@ abstract class StandbyTestBase extends ProverTestBase {
                 host.replication.rejoinFile(),
                 host.dataDirectory,
                 host.dataDirectory.resolve("host.pem"),
-                Transport.Interceptor.NONE);
+                Transport.Interceptor.NONE,
+                null,
+                identity -> host);
         host.start();
     }
 

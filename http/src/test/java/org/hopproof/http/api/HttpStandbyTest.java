@@ -82,7 +82,9 @@ class HttpStandbyTest {
                 standby.getRejoinFile(),
                 standby.directory,
                 standby.directory.resolve("host.pem"),
-                Transport.Interceptor.NONE);
+                Transport.Interceptor.NONE,
+                null,
+                identity -> standby);
         standby.startHost();
         for (TestHost host : List.of(committer, standby)) {
             waitUntil(() -> host.client.getNetworkStatus().hosts().stream()
