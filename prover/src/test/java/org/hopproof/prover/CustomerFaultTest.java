@@ -16,6 +16,7 @@ import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.hopproof.core.policy.Policy;
 import org.hopproof.core.policy.Relation;
+import org.hopproof.net.Fingerprint;
 import org.hopproof.prover.ProverFixture.TestHost;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -52,10 +53,10 @@ class CustomerFaultTest extends StandbyTestBase {
         for (int round = 0; round < ROUND_COUNT; round++) {
             injectFault();
             for (int step = 0; step < 3; step++) {
-                runOperation(selectHost());
+                runOperation(random.nextBoolean() ? selectHost() : findCommitter());
+                checkDecidingHosts();
             }
-            checkDecidingHosts();
-            if (random.nextBoolean()) {
+            if (random.nextInt(4) > 0) {
                 repairAll();
             }
         }
@@ -65,6 +66,14 @@ class CustomerFaultTest extends StandbyTestBase {
 
     private TestHost selectHost() {
         return hosts.get(random.nextInt(hosts.size()));
+    }
+
+    private TestHost findCommitter() {
+        Fingerprint committer = getLogged().findCommitter();
+        return hosts.stream()
+                .filter(host -> host.fingerprint.equals(committer))
+                .findFirst()
+                .orElseThrow();
     }
 
     private void injectFault() throws IOException {

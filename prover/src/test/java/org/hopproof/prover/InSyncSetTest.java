@@ -12,6 +12,8 @@ import java.util.List;
 import org.hopproof.core.policy.Policy;
 import org.hopproof.prover.ProverFixture.TestHost;
 import org.hopproof.prover.store.Access;
+import org.hopproof.prover.store.Database;
+import org.hopproof.prover.store.NodeStore;
 import org.hopproof.prover.store.SecretsRequest;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -79,6 +81,40 @@ class InSyncSetTest extends StandbyTestBase {
         fixture.advanceClock(FRESHNESS_LIMIT);
 
         waitUntil(() -> withCustomers(5).equals(findDecidingPolicy(second)));
+    }
+
+    private static void failWrites(TestHost host) throws IOException {
+        try (Database database = new Database(host.dataDirectory.resolve(NodeStore.FILE_NAME))) {
+            database.executeStatement(
+                    "CREATE TRIGGER full BEFORE INSERT ON network_states BEGIN SELECT RAISE(FAIL, 'disk is full'); END");
+        }
+    }
+
+    @Test
+    void standbyThatCannotWriteIsExcludedAndFailsNoChange() throws IOException {
+        failWrites(second);
+        assertThat(addCustomer(first, 5).join()).isEqualTo(1);
+        assertThat(first.getProver(1).isReplicated()).isFalse();
+        waitUntilExcluded(second);
+        // One jump would look like a pause, which stops the host for another reason.
+        for (int step = 0; step < 3; step++) {
+            fixture.advanceClock(FRESHNESS_LIMIT.dividedBy(3));
+            second.mirror.syncNow().join();
+        }
+
+        assertThat(second.group.getAnswerCheck().findCommitted(second.getProver(1), 1))
+                .isNull();
+    }
+
+    @Test
+    void standbyChangesCustomersOnceARepetitionHasTakenOverFromACommitterThatCannotWrite() throws IOException {
+        failWrites(first);
+        assertThatThrownBy(addCustomer(second, 5)::join).hasCauseInstanceOf(ProverUnavailableException.class);
+        assertThat(getLogged().findCommitter()).isEqualTo(first.fingerprint);
+
+        second.getProver(1).setPolicy(withCustomers()).join();
+        assertThat(addCustomer(second, 5).join()).isEqualTo(1);
+        assertThat(second.getProver(1).getPolicy()).isEqualTo(withCustomers(5));
     }
 
     @Test
