@@ -104,7 +104,7 @@ the [manual](../docs/README.md) describes the present.
 - [admission-file-has-retired-keys](bug-admission-file-has-retired-keys.md): `admission.json` kept the retired keys after `rotate keys`, and the documented remedy admitted them again.
 - [alerts-miss-conditions](bug-alerts-miss-conditions.md): Two alerts could not fire on their conditions.
 - [answer-token-outlives-key](bug-answer-token-outlives-key.md): An old link token kept proving a peering after its overlap, through an answer token.
-- [as-set-aggregate](bug-as-set-aggregate.md): In FRR, rejecting a more specific prefix withdrew the router's whole `as-set` aggregate.
+- [as-set-aggregate](bug-as-set-aggregate.md): In FRR, rejecting a more specific prefix withdrew the router's whole `as-set` aggregate (partly open).
 - [as0-in-table-row](bug-as0-in-table-row.md): A table row whose path has AS 0 second was shortened, and became `valid`.
 - [aspa-interrupted-download](bug-aspa-interrupted-download.md): One interrupted ASPA download pinned the old records until the validator's tag changed.
 - [aspa-record-of-new-member](bug-aspa-record-of-new-member.md): A public ASPA record kept rejecting a new member's route if the same sync also brought a revocation.
@@ -118,29 +118,38 @@ the [manual](../docs/README.md) describes the present.
 - [backup-outdated-by-recommit](bug-backup-outdated-by-recommit.md): A backup stopped restoring the policy once the node had committed again by itself.
 - [backup-passphrase-changes](bug-backup-passphrase-changes.md): After a restore, `backup` drew a new passphrase without saying so.
 - [behind-host-disables-sealing](bug-behind-host-disables-sealing.md): `policy set` on a host that was only behind turned sealing off and dropped the provider claim.
+- [bird-reused-route-id](bug-bird-reused-route-id.md): BIRD 3.1.8 can keep a rejected leak in the kernel until its next scan, for up to 10 s (open).
 - [bird-route-type](bug-bird-route-type.md): BIRD's routes were refused after the route type `prohibited` or `recursive`.
 - [blocked-committer](bug-blocked-committer.md): A host whose disk failed or hung ignored blocks, rotations, new epochs and its own removal, while it reported healthy.
+- [bmp-confederation-internal-peer](bug-bmp-confederation-internal-peer.md): Over BMP, an iBGP peer in a confederation was taken for a route server.
 - [bmp-half-open-session](bug-bmp-half-open-session.md): After a BMP router's power loss, its old leaks stayed listed.
 - [bmp-interface-down](bug-bmp-interface-down.md): Over BMP the leaks of an unnumbered FRR neighbor stayed listed after its link failed.
+- [bmp-loc-rib-own-asn](bug-bmp-loc-rib-own-asn.md): Over BMP, every eBGP route of FRR 10.3's Loc-RIB was malformed, and no leak was listed.
 - [bmp-local-as](bug-bmp-local-as.md): Over BMP no leak of an FRR neighbor with `local-as` was reported.
 - [bmp-missing-path-ids](bug-bmp-missing-path-ids.md): Over BMP, a router that omits ADD-PATH identifiers causes missing and stale leaks (partly open).
+- [bmp-parallel-link-down](bug-bmp-parallel-link-down.md): Over BMP, one failed link of three unnumbered parallel ones ended all monitoring of the router.
 - [bmp-parallel-links](bug-bmp-parallel-links.md): Over BMP the failure of one unnumbered link ended the leaks of a parallel link.
 - [bmp-shared-link-local-address](bug-bmp-shared-link-local-address.md): Over BMP the second of two neighbors with one link-local address got no verdicts.
 - [bounce-at-orderly-stop](bug-bounce-at-orderly-stop.md): An orderly stop of a host left live questions from a distant site undecided.
 - [bundle-offer-dropped](bug-bundle-offer-dropped.md): After a `move`, `status` reported the bundle on none of its relays, although both held it.
 - [cache-growth-exhausts-heap](bug-cache-growth-exhausts-heap.md): One client's announcements ended a node with a small heap in `OutOfMemoryError`.
+- [client-close-in-callback](bug-client-close-in-callback.md): `VerifyClient.close` threw in a future's callback, and no later call stopped the client's thread.
 - [client-close-race](bug-client-close-race.md): A `VerifyClient` future never completed if another thread closed the client.
 - [client-denied-session](bug-client-denied-session.md): `VerifyClient` kept a denied session, and refused the valid credential.
+- [client-rejects-new-fields](bug-client-rejects-new-fields.md): The command line failed against a node of a later version.
+- [clock-postpones-refresh](bug-clock-postpones-refresh.md): A commit under a clock that was far ahead postponed the sealing of new customers.
 - [concurrent-first-changes](bug-concurrent-first-changes.md): Of two concurrent first changes of a policy, the second erased the list that it omitted.
 - [confederation-alternative](bug-confederation-alternative.md): In a confederation, another member's route was returned as the router's own eBGP route.
 - [crlf-lookahead](bug-crlf-lookahead.md): A truncated JSON line with CRLF aborted a whole batch, and a valid CRLF file could fail.
 - [customers-ordered-by-clock](bug-customers-ordered-by-clock.md): An earlier list of customers from a host whose clock was ahead replaced a later one.
+- [cut-off-host-keeps-mode](bug-cut-off-host-keeps-mode.md): A host that was cut off from its partners, or could not write, went on enforcing after `report-only`.
 - [damaged-history-blocks](bug-damaged-history-blocks.md): One damaged block on each replica, at different heights, lost all later history.
-- [damaged-history-index](bug-damaged-history-index.md): `force-recovery` blames an intact `history.log` for a damaged `history.index` (open).
+- [damaged-history-index](bug-damaged-history-index.md): `force-recovery` blamed an intact `history.log` for a damaged `history.index`.
 - [damaged-incident](bug-damaged-incident.md): One flipped bit in `incidents.db` kept the node from starting.
 - [dampened-alternative](bug-dampened-alternative.md): With FRR's `bgp dampening`, a prefix with a leak uses a suppressed route, even after its withdrawal (open).
 - [dead-threads](bug-dead-threads.md): A thread or periodic task that failed stayed dead, often without a log line and with a healthy status.
 - [descriptor-exhaustion](bug-descriptor-exhaustion.md): A few seconds without file descriptors stopped log syncs and replication until a restart.
+- [distant-backup-relay-retried](bug-distant-backup-relay-retried.md): About 1% of the live questions timed out, without any fault, if a prover's second relay was more distant than its first.
 - [earlier-mode-wins](bug-earlier-mode-wins.md): An earlier `enforce` on another host overrode a later acknowledged `report-only`.
 - [early-replica-list](bug-early-replica-list.md): Hosts and the operator abandoned the running voters as soon as a new replica list was published.
 - [early-verdict-expiry](bug-early-verdict-expiry.md): Beside a large table, a proven leak whose refresh failed was dropped after 2 s in place of 23 s.
@@ -148,15 +157,20 @@ the [manual](../docs/README.md) describes the present.
 - [empty-configuration](bug-empty-configuration.md): An empty `node.toml` loaded as the defaults, which dropped its privacy limits.
 - [empty-list-argument](bug-empty-list-argument.md): `policy set --providers ""`, as from an unset shell variable, emptied the list.
 - [empty-table-cell](bug-empty-table-cell.md): A tab-separated table row with an empty metric or preference lost its first AS, so a leak was `valid`.
+- [empty-value-loads-default](bug-empty-value-loads-default.md): An empty string in place of a number loaded as the setting's default, which dropped a privacy limit.
 - [enforcement-status-500](bug-enforcement-status-500.md): An enforcement change on a full disk got status 500.
 - [enhanced-route-refresh](bug-enhanced-route-refresh.md): The node offered enhanced route refresh, but purged no stale route.
+- [epoch-dates-customer-change](bug-epoch-dates-customer-change.md): A change of customers committed an epoch while a standby was unreachable, and so showed in the log.
 - [even-voter-quorum](bug-even-voter-quorum.md): Four voters committed on two, so growing from three replicas to five could lose an acknowledged commitment.
 - [exemption-test-deadline](bug-exemption-test-deadline.md): A test had to observe every router within an exemption of 20 s.
 - [failed-change-returns-after-rejoin](bug-failed-change-returns-after-rejoin.md): A failed change replaced a later acknowledged policy when the committer rejoined from an empty disk.
 - [failed-customer-change-returns](bug-failed-customer-change-returns.md): A failed change of customers could apply after a later acknowledged change.
+- [failed-rotation-overwrites-profile](bug-failed-rotation-overwrites-profile.md): A `rotate credential` that failed had already replaced the only copy of the working credential.
 - [failed-write-snapshot](bug-failed-write-snapshot.md): One failed write at a snapshot index dropped an acknowledged commitment on that replica, and forked the log.
 - [final-peer-claims](bug-final-peer-claims.md): Peer claims that did not open were final for their epochs, so `open_peerings` and a late key never reached a verifier that had seen the peering.
 - [first-as-unchecked](bug-first-as-unchecked.md): The first AS was unchecked in one-line collector JSON, and in collector records over the HTTP API.
+- [first-epoch-outdates-backup](bug-first-epoch-outdates-backup.md): The first commitment, which a node makes by itself, outdated a backup from after `init --policy`.
+- [flood-displaces-replies](bug-flood-displaces-replies.md): On a congested link between relays, a prover's replies to a flooding querier displaced its replies to the others.
 - [forced-recovery-damaged-block](bug-forced-recovery-damaged-block.md): A forced recovery from `history.log` dropped every block after a damaged one.
 - [forced-recovery-history](bug-forced-recovery-history.md): `force-recovery` erased the whole history if that was longer than the readable `raft.wal`.
 - [forced-term-from-history](bug-forced-term-from-history.md): A forced recovery from `history.log` alone could be replaced by a stale replica's log.
@@ -164,40 +178,52 @@ the [manual](../docs/README.md) describes the present.
 - [frr-graceful-restart](bug-frr-graceful-restart.md): FRR's graceful restart can keep a withdrawn leak in the kernel, or defer route selection for 360 s (open).
 - [frr-lost-routes](bug-frr-lost-routes.md): A burst of leaks, or a graceful restart, made FRR lose valid routes.
 - [full-disk-advises-restore](bug-full-disk-advises-restore.md): A full temporary directory was reported as a damaged store, with the advice to replace it.
+- [full-standby-fails-customer-change](bug-full-standby-fails-customer-change.md): A standby's full disk failed a change of customers that was in effect, and that standby kept the old list.
+- [graceful-shutdown-alternative](bug-graceful-shutdown-alternative.md): FRR's `bgp graceful-shutdown` did not drain a prefix with a leak.
 - [half-open-connections](bug-half-open-connections.md): 16 half-open connections at one replica cut a host off from the whole log.
 - [healthy-host-called-unreachable](bug-healthy-host-called-unreachable.md): Concurrent changes of customers were refused because a healthy host was "unreachable".
+- [heap-shares-exceed-heap](bug-heap-shares-exceed-heap.md): The limits of a node's large tables added up to more than its heap.
 - [host-key-rotation-drops-changes](bug-host-key-rotation-drops-changes.md): Rotating one host's key dropped the changes that its partner had acknowledged meanwhile.
 - [incident-save-limit](bug-incident-save-limit.md): At most 500 incidents a second were saved, so a crash lost incidents that had been listed.
 - [inherited-prefix](bug-inherited-prefix.md): A route in the output of Junos or BIRD could be reported under the previous route's prefix.
-- [internal-alias-ignored](bug-internal-alias-ignored.md): In FRR a leak removes a valid IPv4 route from an IPv6 iBGP session, despite its alias (open).
+- [internal-alias-ignored](bug-internal-alias-ignored.md): In FRR a leak removed a valid IPv4 route from an IPv6 iBGP session, despite its alias.
 - [interrupted-replacement](bug-interrupted-replacement.md): A replacement never completed if the leader changed while only the new replica had the entry that adds it.
+- [key-rotation-takes-back-departed-network](bug-key-rotation-takes-back-departed-network.md): Rotating a host's key took back a network that had moved away.
 - [lagging-follower](bug-lagging-follower.md): A lagging follower stopped the log for one round trip for each entry that it lacked.
 - [late-append-after-old-disk](bug-late-append-after-old-disk.md): An append from before a restart on an old disk replaced a later acknowledged policy.
 - [late-first-charge](bug-late-first-charge.md): The collusion benchmark counted a subject's late first charge as a second one.
+- [late-miss-uses-up-retry](bug-late-miss-uses-up-retry.md): A watched route never got a live answer if its lookups took over 925 ms to miss.
 - [late-prover-narrows-admission](bug-late-prover-narrows-admission.md): One late prover could narrow the admission window for all provers of an event loop.
 - [late-retraction](bug-late-retraction.md): In a large table with a stopped node on the paths, an outdated `leak_proven` lasted 38 s.
-- [late-window-recovery](bug-late-window-recovery.md): After a round trip grows by 35 ms with jitter, the lookup window collapses late, and loses 22% in the fourth second (open).
-- [leaker-next-hop-behind-tunnel](bug-leaker-next-hop-behind-tunnel.md): Behind a TCP forwarder, an IPv6 leak with an off-link next hop stays in use in FRR (open).
+- [late-window-recovery](bug-late-window-recovery.md): After a round trip grows by 35 ms with jitter, the lookup window collapsed late, and lost 22% in the fourth second.
+- [leak-covers-node-address](bug-leak-covers-node-address.md): A leak of the node's own subnet cuts the router off from its node, and so ends enforcement (open for BIRD).
+- [leaker-next-hop-behind-tunnel](bug-leaker-next-hop-behind-tunnel.md): Behind a TCP forwarder, an IPv6 leak with an off-link next hop stayed in use in FRR.
 - [live-answer-hides-peer-key](bug-live-answer-hides-peer-key.md): A cached live answer kept sealed answers from proving a peering while a peer's node was down.
 - [log-sync-gap](bug-log-sync-gap.md): On 2 cores a node once had no log sync for 30 s, and the cause is unknown.
 - [longer-route-holds-window](bug-longer-route-holds-window.md): A round trip that grew by 35 to 60 ms held lookups at a quarter of their rate until the load paused.
 - [lookup-blocks-api](bug-lookup-blocks-api.md): Four bad look-ups with the router credential blocked the operator's API for minutes.
 - [lossy-datagram-path](bug-lossy-datagram-path.md): A UDP path between relays stayed in use however many datagrams it lost.
 - [lost-listing](bug-lost-listing.md): After a forced recovery that lost a listing, no member could change its policy.
+- [mass-expiry-before-23-seconds](bug-mass-expiry-before-23-seconds.md): When the refresh of many paths failed at once, all their verdicts turned `unknown` well before 23 s.
 - [matching-med-aggregate](bug-matching-med-aggregate.md): In FRR one rejection withdrew an aggregate with `matching-MED-only`.
 - [missed-replacement](bug-missed-replacement.md): A replica that was down during `log replace` denied the new replicas.
-- [move-after-customer-changes](bug-move-after-customer-changes.md): A `move` ends in `commitment_lost` after two changes of customers at the other host (open).
+- [move-after-customer-changes](bug-move-after-customer-changes.md): A `move` ended in `commitment_lost` after two changes of customers at the other host.
 - [move-drops-old-standby-settings](bug-move-drops-old-standby-settings.md): A `move` silently dropped the enforcement settings that a standby of 0.3.0 had acknowledged.
 - [move-evicts-current-hosts](bug-move-evicts-current-hosts.md): `move` from an outdated backup stopped the only hosts that had the commitment.
+- [move-outdates-backup](bug-move-outdates-backup.md): A `move` of a network with standbys outdates the backup that it was made from.
 - [move-refills-budget](bug-move-refills-budget.md): After a `move`, an old backup refilled the privacy budget.
+- [network-backup-lacks-ledger](bug-network-backup-lacks-ledger.md): A backup of one network had no ledger.
 - [network-move-revives-enforcement](bug-network-move-revives-enforcement.md): Moving one network to a running member's host with an old backup turned `report-only` back into `enforce`.
 - [network-move-stops-enforcement](bug-network-move-stops-enforcement.md): Moving one network to a new host with a current backup turned its enforcement off.
+- [newer-backup-cancels-move](bug-newer-backup-cancels-move.md): The newer backup for a `commitment_lost` move cancelled the move.
+- [newer-network-backup-drops-limits](bug-newer-network-backup-drops-limits.md): A second `restore --replace` on a shared host gave another result than a first restore.
 - [no-start-on-full-disk](bug-no-start-on-full-disk.md): A node that worked on a full disk could not restart on it.
 - [old-disk-drops-customers](bug-old-disk-drops-customers.md): An old disk or backup of a network's only host drops changes of customers, unnoticed.
 - [old-disk-enforces](bug-old-disk-enforces.md): An old disk turned report-only back into enforce, unnoticed.
 - [old-disk-repeats-rotate-all](bug-old-disk-repeats-rotate-all.md): An old disk ran a queued `rotate all` again, which revived a replaced credential.
 - [old-disk-single-voter](bug-old-disk-single-voter.md): An old disk from a time with one voter made a second leader.
 - [old-disk-undoes-reset](bug-old-disk-undoes-reset.md): An old disk undid a budget reset for a querier, despite a current copy of the ledger.
+- [overlap-opens-no-sealed-answer](bug-overlap-opens-no-sealed-answer.md): During the overlap of a token rotation, the previous tokens opened no sealed answer.
 - [oversized-route](bug-oversized-route.md): In FRR, a leak in an UPDATE of about 65,485 bytes or more stays in use (open).
 - [page-covering-exemption](bug-page-covering-exemption.md): The page gave no hint that the exemption of a covering prefix matches nothing.
 - [page-double-click](bug-page-double-click.md): A double-click removed two exemptions, or unblocked two queriers.
@@ -219,6 +245,8 @@ the [manual](../docs/README.md) describes the present.
 - [pre-vote-deadlock](bug-pre-vote-deadlock.md): Two healthy replicas of three never elected a leader if one had the higher term and the other the longer log.
 - [probe-counted-as-miss](bug-probe-counted-as-miss.md): A relay counted a host's probes as lookup misses, so a stall failed `SealedAnswersTest`.
 - [public-provider-at-standby](bug-public-provider-at-standby.md): A provider that had reached `public_threshold` was not exempt from the budget at the network's other hosts.
+- [pushes-without-back-pressure](bug-pushes-without-back-pressure.md): A change of a large table closed the connection of a client that was reading its results.
+- [question-never-expires](bug-question-never-expires.md): A relay could hold a question and deliver it at any later time.
 - [queued-rotation-dropped](bug-queued-rotation-dropped.md): A queued rotation was deleted without effect after a later request on another host.
 - [readded-replica](bug-readded-replica.md): A replica that was removed and added again exited at every start, while it counted as a voter.
 - [readmission-accepts-old-secrets](bug-readmission-accepts-old-secrets.md): After a second admission or a forced recovery, old disks and removed hosts counted as current.
@@ -227,10 +255,13 @@ the [manual](../docs/README.md) describes the present.
 - [reads-ignore-standby](bug-reads-ignore-standby.md): With two profiles, `verify`, `routes`, `incidents` and `enforcement show` stayed on a first host that lacked the log.
 - [ready-before-warm](bug-ready-before-warm.md): A node reported itself ready about 20 s before it could meet deadlines, and drew routers from a warm standby.
 - [reconnection-without-backoff](bug-reconnection-without-backoff.md): Relays and hosts redialed a failing relay every 200 ms, each time with a TLS handshake.
+- [recovery-commits-first-policy](bug-recovery-commits-first-policy.md): After a forced recovery that lost all epochs of a network, its host committed the policy of `init` again.
 - [recovery-revives-lost-policy](bug-recovery-revives-lost-policy.md): A policy that a forced recovery had lost replaced a later acknowledged one.
+- [recovery-splits-change](bug-recovery-splits-change.md): A forced recovery undid the providers of an acknowledged change, and kept its customers.
 - [recovery-stops-intact-network](bug-recovery-stops-intact-network.md): A forced recovery that lost two epochs, or a key rotation, stopped a network whose disk was intact.
-- [refused-route-never-verified](bug-refused-route-never-verified.md): A router's route that was refused at the limit of watched routes was never verified again (partly open).
-- [rejection-behind-tunnel](bug-rejection-behind-tunnel.md): FRR behind a TCP forwarder keeps leaks that the node lists as rejected (open for IPv4).
+- [refused-route-never-verified](bug-refused-route-never-verified.md): A router's route that was refused at the limit of watched routes was never verified again.
+- [rejection-behind-tunnel](bug-rejection-behind-tunnel.md): FRR behind a TCP forwarder kept leaks that the node listed as rejected.
+- [rejoin-names-removed-hosts](bug-rejoin-names-removed-hosts.md): A host with an empty disk waited for ever if its `rejoin.json` named only removed hosts.
 - [rejoin-waits-for-unshared-network](bug-rejoin-waits-for-unshared-network.md): A host with an empty disk hung if one of its networks had no standby.
 - [rejoined-host-enforces](bug-rejoined-host-enforces.md): A host that rejoined from an empty disk enforced in a report-only network.
 - [removal-order](bug-removal-order.md): `log replace` removed a running replica before a dead one, and lost the majority.
@@ -239,28 +270,34 @@ the [manual](../docs/README.md) describes the present.
 - [removed-candidate-vote](bug-removed-candidate-vote.md): A replica whose log had removed it from the voters counted its own vote, and could lead without a majority.
 - [removed-host-takes-over](bug-removed-host-takes-over.md): After a successful `standby remove`, the removed host could evict the host that should stay.
 - [removed-host-wins-readmission](bug-removed-host-wins-readmission.md): A standby that a host of 0.3.0 had removed took the network at a second admission.
-- [repeated-change-skips-epoch](bug-repeated-change-skips-epoch.md): A failed change of customers that is repeated at a standby commits no epoch, so a partitioned host keeps the other list (open).
+- [repeated-change-skips-epoch](bug-repeated-change-skips-epoch.md): After a failed change of customers was repeated at a standby, a partitioned host kept the other list.
+- [repeated-restore-drops-networks](bug-repeated-restore-drops-networks.md): A `restore` that failed or was killed left a mix of old and new files.
+- [repeated-standby-add](bug-repeated-standby-add.md): A repeated `standby add` listed two hosts at one address.
 - [replacement-standby-stays-lost](bug-replacement-standby-stays-lost.md): A standby that replaced a failed host stayed `ledger_lost` after that host was removed.
 - [replay-blocks-leader](bug-replay-blocks-leader.md): After a restart of all replicas, a large replay blocked the new leader until it was replaced.
 - [replica-hung-disk](bug-replica-hung-disk.md): One replica's hung disk blocked `log status` without end, and appends for 10 to 20 s.
 - [reset-repeats-with-clock-skew](bug-reset-repeats-with-clock-skew.md): After a reset on a host whose clock was ahead, each lost disk refilled the budget.
+- [restore-drops-configured-limits](bug-restore-drops-configured-limits.md): `restore --replace` beside an outdated `node.toml` dropped the backup's privacy limits.
 - [restore-drops-other-networks](bug-restore-drops-other-networks.md): `restore --replace` of one network's backup stopped the host's other networks.
 - [restore-keeps-outdated-files](bug-restore-keeps-outdated-files.md): `restore --replace` kept outdated profiles and an outdated ledger.
+- [restore-omits-admission-request](bug-restore-omits-admission-request.md): A revoked network that was restored on an empty machine had no `admission.json`.
 - [returning-host-refuses-new-partner](bug-returning-host-refuses-new-partner.md): A returning host never caught up from a host that was added in its absence.
-- [returning-network-enforces](bug-returning-network-enforces.md): `move --as` back to a former host turns report-only into enforce, unnoticed (open).
+- [returning-network-enforces](bug-returning-network-enforces.md): `move --as` back to a former host turned report-only into enforce, unnoticed.
 - [revoked-tokens-open-bundle](bug-revoked-tokens-open-bundle.md): Revoked tokens still opened sealed answers if the rotating host lacked the current commitment.
 - [rollback-disables-ledger-check](bug-rollback-disables-ledger-check.md): After a rollback to 0.3.0 and a second upgrade, an old ledger refilled the budget, and restarts turned enforcement off.
 - [rotate-all-drops-limits](bug-rotate-all-drops-limits.md): `rotate all` replaced `disclosure_limit` and the other limits of `node.toml` with the defaults.
 - [rotate-all-evicts-own-host](bug-rotate-all-evicts-own-host.md): The standby that `rotate all` removed got the new token key and evicted the host that ran the command.
+- [rotation-restarted-by-takeovers](bug-rotation-restarted-by-takeovers.md): `rotate keys` never finished while policy changes alternated between a network's hosts.
 - [rotation-without-replication-warning](bug-rotation-without-replication-warning.md): `rotate` and `standby` gave no warning when their change was on one disk.
 - [route-memory-never-released](bug-route-memory-never-released.md): Once watched routes had reached their memory limit, every new route was refused, even with none watched.
 - [router-mode-of-older-host-ignored](bug-router-mode-of-older-host-ignored.md): A router's mode that a host of 0.3.0 had acknowledged was ignored by upgraded hosts.
 - [search-passes-snapshot](bug-search-passes-snapshot.md): An upgraded leader never caught up a lagging follower of 0.3.0.
 - [second-key-rotation-ignored](bug-second-key-rotation-ignored.md): `rotate keys` during an unfinished rotation reported new keys and kept the old ones.
 - [serving-while-behind](bug-serving-while-behind.md): A host kept serving a network that was behind its other hosts, so that network's routers got `no_commitment` and did not fail over.
-- [shared-cluster-id](bug-shared-cluster-id.md): FRR routers with one cluster id lose the valid route of a prefix with a leak (open).
+- [shared-cluster-id](bug-shared-cluster-id.md): FRR routers with one cluster id cannot both use the valid route of a prefix with a leak (open).
 - [shared-failure-time](bug-shared-failure-time.md): After one failed question, the healthy neighbor of a stopped node was never asked again, and a provable leak was accepted.
 - [slow-detour-hides-direct-link](bug-slow-detour-hides-direct-link.md): A slow link between two relays made every live question time out, although a direct link of 50 ms worked.
+- [slow-link-between-relays](bug-slow-link-between-relays.md): A slow link between two relays made live questions time out, for 25 s or without end, although other routes were fast.
 - [slow-link-hides-fast-route](bug-slow-link-hides-fast-route.md): Two slow links made every live question time out, although a route without delay existed.
 - [slow-relay-stays-in-use](bug-slow-relay-stays-in-use.md): One slow relay made every live question time out, without end, although the other relay was healthy.
 - [snapshot-offer-ignored](bug-snapshot-offer-ignored.md): A follower whose commit index was above the leader's snapshot could ignore the leader until the next snapshot.
@@ -270,6 +307,7 @@ the [manual](../docs/README.md) describes the present.
 - [stale-reads-after-pause](bug-stale-reads-after-pause.md): After a pause or a restart, a host returned a policy, tokens, enforcement settings and verdicts that had been replaced over 30 s before.
 - [stale-result-own-hop](bug-stale-result-own-hop.md): A `stale_log` result omitted the hop to the verifier, unlike the protocol's layout.
 - [stale-route-hides-ibgp-route](bug-stale-route-hides-ibgp-route.md): In BIRD a prefix with a leak stayed on a failed neighbor with long-lived graceful restart.
+- [standby-waits-for-first-host](bug-standby-waits-for-first-host.md): After a second admission or a forced recovery, a current host waited for one that was gone.
 - [stop-logs-rejected-execution](bug-stop-logs-rejected-execution.md): A stop with a change in flight logged a `RejectedExecutionException` as an error.
 - [store-without-checksum](bug-store-without-checksum.md): One flipped bit in `node.db` replaced all link tokens while the node was `ready`.
 - [strict-mode-fails-open](bug-strict-mode-fails-open.md): Strict mode installed proven leaks past the limit, and on a node without the log.
@@ -282,17 +320,24 @@ the [manual](../docs/README.md) describes the present.
 - [tests-fail-on-stalls](bug-tests-fail-on-stalls.md): A stalled process fails `BenchTest` and `StandbyLabTest` without a product bug (open).
 - [third-host-refills-share](bug-third-host-refills-share.md): Adding a third host refilled one charge.
 - [token-export-wrong-neighbors](bug-token-export-wrong-neighbors.md): `tokens export` replaced the routers' file with no tokens, or with those of a change that had failed.
+- [token-rotation-waits-twice](bug-token-rotation-waits-twice.md): With a standby whose disk hung, a sealing network's token rotation failed and still applied.
 - [token-search-livelock](bug-token-search-livelock.md): After a hub revoked its tokens, leaks that carried its new tokens stayed unproven.
 - [token-waits-for-tokenless-question](bug-token-waits-for-tokenless-question.md): A route with its link token timed out behind a question without one.
+- [two-behind-hosts-never-start](bug-two-behind-hosts-never-start.md): Two hosts that were both behind the log never finished their start.
 - [unbound-host-signs-with-old-keys](bug-unbound-host-signs-with-old-keys.md): `move`, or a standby's first start, during a key rotation locked the host out.
 - [unindented-listing](bug-unindented-listing.md): In a listing of BIRD or Junos without indentation, a prefix's further routes were refused.
 - [unindexed-leak-stays-hidden](bug-unindexed-leak-stays-hidden.md): A leak that started while the index of leaks was full was never listed or notified, even when the index had emptied.
+- [unit-ignores-data-disk](bug-unit-ignores-data-disk.md): The node's systemd unit did not allow for a data directory on another disk.
 - [unknown-parameters](bug-unknown-parameters.md): `GET policy`, `status`, `metrics-credential`, `/status` and `/metrics` accepted unknown parameters.
+- [unlogged-mode-lost-with-disk](bug-unlogged-mode-lost-with-disk.md): An old disk undoes an enforcement change that neither the log nor another host has received (open).
 - [unresolvable-alternative](bug-unresolvable-alternative.md): BIRD blackholed a prefix with a leak after another border router failed.
 - [unresolved-global-next-hop](bug-unresolved-global-next-hop.md): In FRR a leak stayed, or a valid route is lost, if only the link-local next hop resolves (partly open).
+- [unwritable-rejoin-file-stops-listener](bug-unwritable-rejoin-file-stops-listener.md): A host that could not write `rejoin.json` never opened its replication listener.
+- [update-delay-waits-for-node](bug-update-delay-waits-for-node.md): With FRR's `update-delay`, a router that starts while a node is down has no route for the whole delay (open).
 - [upgrade-suspends-sealing](bug-upgrade-suspends-sealing.md): After an upgrade from 0.2.0, a standby suspended sealing for an old host that did not exist.
 - [upgrade-test-shallow-clone](bug-upgrade-test-shallow-clone.md): The upgrade test failed in a shallow clone, and covered only 0.2.0.
 - [upgraded-settings-lost-at-move](bug-upgraded-settings-lost-at-move.md): Current enforcement settings that 0.3.0 had written counted as lost at a `move`, once a standby was added.
+- [upgraded-standby-lacks-base-seed](bug-upgraded-standby-lacks-base-seed.md): A standby's first backup after an upgrade from 0.3.0 expired at the node's next epoch.
 - [verify-paused-node](bug-verify-paused-node.md): `verify --input` on a paused node refused about nine routes a second instead of giving up.
 - [warm-up-test-core-count](bug-warm-up-test-core-count.md): `WarmUpTest` always failed on fewer than 4 cores.
 - [webhook-neighbor-role](bug-webhook-neighbor-role.md): Webhook notifications stated the verifier's relationship with its neighbor.
