@@ -13,6 +13,7 @@ import org.hopproof.log.directory.Commands;
 import org.hopproof.log.directory.Directory;
 import org.hopproof.net.Fingerprint;
 import org.hopproof.net.Identity;
+import org.hopproof.net.KnownIssue;
 import org.hopproof.prover.ProverFixture.TestHost;
 import org.hopproof.prover.budget.HostCheckpoint;
 import org.hopproof.prover.store.SecretsRequest;
@@ -34,6 +35,25 @@ class LockoutTest extends StandbyTestBase {
 
         waitUntil(() -> withProviders(1, 2).equals(findDecidingPolicy(second)));
         assertThat(second.getProver(1).setPolicy(withProviders(1, 3)).join()).isEqualTo(2);
+    }
+
+    /** Hosts do not merge the roots that they remember. */
+    @Test
+    @KnownIssue
+    void hostRepeatsItsPolicyIfTheLogIsSetBackToARootThatItMissed() throws IOException {
+        second.stop();
+        first.getProver(1).setPolicy(withProviders(1, 3)).join();
+        Directory recovered = fixture.log.getDirectory();
+        first.getProver(1).setPolicy(withProviders(1, 4)).join();
+        second.start();
+        waitUntilReplicated();
+        second.getProver(1).setPolicy(withProviders(1, 5)).join();
+        first.stop();
+        second.stop();
+        fixture.log.rollBack(recovered);
+        second.start();
+
+        assertThat(second.getProver(1).getStatus().state()).isEqualTo(ProverStatus.State.READY);
     }
 
     @Test
