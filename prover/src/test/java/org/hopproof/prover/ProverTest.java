@@ -217,9 +217,11 @@ class ProverTest extends ProverTestBase {
         assertThat(prover.authenticate("")).isNull();
 
         try (NodeStore store = NodeStore.open(host.dataDirectory)) {
-            store.addRequest(1, SecretsRequest.replaceCredential(Access.ROUTER, "replacement"));
+            SecretsRequest.Queued queued =
+                    store.addRequest(1, SecretsRequest.replaceCredential(Access.ROUTER, "replacement"));
+            waitUntil(() -> !store.hasRequest(queued));
         }
-        waitUntil(() -> prover.authenticate("replacement") == Access.ROUTER);
+        assertThat(prover.authenticate("replacement")).isEqualTo(Access.ROUTER);
         assertThat(prover.authenticate(routerCredential)).isNull();
     }
 
