@@ -24,6 +24,7 @@ the [manual](../docs/README.md) describes the present.
 - [commit-recovery](commit-recovery.md): One thread reconciles the store with the log.
 - [standby-replication](standby-replication.md): Up to three hosts share a network's tree and secrets. Its order of a change's steps is **superseded** by [fenced-changes](fenced-changes.md).
 - [fenced-changes](fenced-changes.md): Each policy change is one fenced value.
+- [in-sync-set](in-sync-set.md): An in-sync set orders the changes of customers that the log must not show.
 
 ## The log
 
