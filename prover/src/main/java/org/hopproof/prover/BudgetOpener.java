@@ -12,6 +12,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.hopproof.core.path.Asn;
+import org.hopproof.log.client.LogView;
 import org.hopproof.log.directory.Directory;
 import org.hopproof.log.directory.HostRecord;
 import org.hopproof.net.Clock;
@@ -73,11 +74,11 @@ final class BudgetOpener {
     }
 
     /** Call it after each sync. */
-    void handleSync(Directory directory) {
-        settingsCoordinator.handleSync(directory);
+    void handleSync(LogView view) {
+        settingsCoordinator.handleSync(view);
         BudgetGroup group = budgets;
         if (group != null && !moves.isEmpty()) {
-            moves.removeIf(move -> followMove(move, directory, group));
+            moves.removeIf(move -> followMove(move, view.directory(), group));
         }
     }
 

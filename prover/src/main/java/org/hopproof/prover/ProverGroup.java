@@ -300,7 +300,7 @@ public final class ProverGroup implements QuestionHandler, Closeable {
     private void handleSync(LogView view) {
         wakeups.release();
         catchUp.advance();
-        budgetOpener.handleSync(view.directory());
+        budgetOpener.handleSync(view);
         Directory previous = lastSyncDirectory;
         lastSyncDirectory = view.directory();
         if (previous == null || !view.directory().sharesNetworks(previous)) {

@@ -10,6 +10,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.hopproof.log.client.LogMirror;
+import org.hopproof.log.client.LogView;
 import org.hopproof.log.directory.Directory;
 import org.hopproof.log.directory.HostRecord;
 import org.hopproof.net.Fingerprint;
@@ -120,8 +121,8 @@ public final class SettingsCoordinator {
     }
 
     private static void warnOfLoss() {
-        LOGGER.warn("the enforcement settings are older than the log records, so no route is rejected until another"
-                + " host restores them, or the operator runs 'hopproof enforcement mode'");
+        LOGGER.warn("the enforcement settings are older than the log records, so within 25 s no route is rejected"
+                + " until another host restores them, or the operator then runs 'hopproof enforcement mode'");
     }
 
     private synchronized void requestCheckpoint() {
@@ -145,8 +146,12 @@ public final class SettingsCoordinator {
                 || prover.getPartners().stream().allMatch(partner -> known.isConfirmed(prover.getAsn(), partner));
     }
 
-    /** Fetches from each host whose new generation in {@code directory} the settings lack. Call it after each sync. */
-    void handleSync(Directory directory) {
+    /**
+     * Fetches from each host whose new generation in {@code view} the settings lack, and renews the lease of the networks
+     * that lack none. Call it after each sync.
+     */
+    void handleSync(LogView view) {
+        Directory directory = view.directory();
         SharedSettings known = settings;
         if (known == null || !isStarted) {
             return;
@@ -169,6 +174,18 @@ public final class SettingsCoordinator {
                 CompletableFuture<?> unused = fetchSettings(partner);
             }
         }
+        for (Prover prover : provers) {
+            if (prover.hasPartners() && includesSyncedGenerations(known, prover)) {
+                known.renewLease(prover.getAsn(), view);
+            }
+        }
+    }
+
+    private boolean includesSyncedGenerations(SharedSettings known, Prover prover) {
+        return prover.getPartners().stream()
+                .map(partner -> partner.getHost().fingerprint())
+                .allMatch(host -> known.includesGeneration(
+                        prover.getAsn(), host, syncedGenerations.getOrDefault(host, Long.MAX_VALUE)));
     }
 
     /** Follows a change that {@code formerHost} has made while network {@code asn} moves here. */
@@ -176,6 +193,7 @@ public final class SettingsCoordinator {
         startGeneration = Math.max(startGeneration, generation);
         SharedSettings known = settings;
         if (known != null && isStarted) {
+            known.revokeLease(asn);
             known.requireGeneration(asn, formerHost, generation);
             known.raiseGeneration(generation);
         }
@@ -200,7 +218,7 @@ public final class SettingsCoordinator {
                 prover.getPartners().stream().map(this::fetchSettings).toArray(CompletableFuture<?>[]::new));
     }
 
-    /** Completes once the settings include what the log shows of {@code partner}, or are lost. */
+    /** Completes once the settings include what the log shows of {@code partner}, or are known to be behind. */
     CompletableFuture<?> fetchSettings(Partner partner) {
         SharedSettings known = settings;
         if (known == null) {
@@ -221,7 +239,7 @@ public final class SettingsCoordinator {
 
     /**
      * Makes this host date its next change after every change on the network's other hosts, and decides whether it lacks
-     * one, so that a mode that the operator sets next stays in effect. It blocks briefly.
+     * one, so that a mode that the operator sets next on lost settings stays in effect. It blocks briefly.
      */
     public void prepareChange(Prover prover) {
         SharedSettings known = settings;

@@ -7,7 +7,9 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.hopproof.log.directory.Directory;
 import org.hopproof.net.Clock;
 import org.hopproof.net.FileTrees;
@@ -18,11 +20,22 @@ import org.hopproof.prover.budget.HostCheckpoint;
 import org.hopproof.prover.replication.Replicator;
 import org.hopproof.prover.replication.SharedSettings;
 import org.hopproof.prover.store.SecretsRequest;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /** No host enforces a mode that a later change has replaced. */
 class StaleSettingsTest extends StandbyTestBase {
     private static final String KEY = "mode";
+    private static final Duration LEASE_DURATION = Duration.ofSeconds(25);
+
+    @BeforeEach
+    void injectClock() throws IOException {
+        for (TestHost host : List.of(first, second)) {
+            host.stop();
+            startWithClock(host, fixture.clock);
+            waitUntilReplicated();
+        }
+    }
 
     @Test
     void laterChangeDuringALogOutageWinsAgainstAClockThatIsAhead() throws IOException {
@@ -63,6 +76,7 @@ class StaleSettingsTest extends StandbyTestBase {
         waitUntil(() -> "enforce".equals(findTrustedMode(second)));
         setPartitioned(true);
         setMode(first, "report_only");
+        waitUntilLogged(first);
         fixture.advanceClock(Duration.ofSeconds(35));
         second.mirror.syncNow().join();
         waitUntil(second.group::isSettled);
@@ -77,11 +91,78 @@ class StaleSettingsTest extends StandbyTestBase {
         waitUntilModeIsReplicated();
         setPartitioned(true);
         setMode(first, "report_only");
-        waitUntil(() -> findTrustedMode(second) == null);
+        expireLease(second);
         assertThat(findTrustedMode(first)).isEqualTo("report_only");
 
         setPartitioned(false);
         waitUntil(() -> "report_only".equals(findTrustedMode(second)));
+    }
+
+    @Test
+    void runningHostKeepsItsModeAfterAMissedChangeUntilItsLeaseExpires() throws IOException {
+        missLimitChange();
+        assertThat(findTrustedMode(second)).isEqualTo("enforce");
+
+        // Neither a later change nor a later sync extends the lease, and its expiry needs no log.
+        fixture.advanceClock(LEASE_DURATION.minusSeconds(5));
+        setLimit(first, "2");
+        second.mirror.syncNow().join();
+        second.mirror.syncNow().join();
+        fixture.log.setAvailable(false);
+        fixture.advanceClock(Duration.ofSeconds(5));
+        assertThat(findTrustedMode(second)).isNull();
+    }
+
+    @Test
+    void leaseEndsWithTheProcess() throws IOException {
+        missLimitChange();
+        second.stop();
+        startWithClock(second, fixture.clock);
+
+        assertThat(findTrustedMode(second)).isNull();
+    }
+
+    /** The missed change may be an exemption, of which the operator has had no warning. */
+    @Test
+    void modeThatIsSetDuringTheLeaseAcceptsNoMissedChange() throws IOException {
+        missLimitChange();
+        setMode(second, "enforce");
+        fixture.advanceClock(LEASE_DURATION);
+        assertThat(findTrustedMode(second)).isNull();
+
+        setMode(second, "enforce");
+        fixture.advanceClock(LEASE_DURATION);
+        assertThat(findTrustedMode(second)).isEqualTo("enforce");
+    }
+
+    /** Returns once the second host, which was current in mode enforce, has failed to fetch a change of the first. */
+    private void missLimitChange() throws IOException {
+        setMode(first, "enforce");
+        waitUntilModeIsReplicated();
+        // The listeners of one sync have run once the next has ended.
+        second.mirror.syncNow().join();
+        second.mirror.syncNow().join();
+        setPartitioned(true);
+        AtomicBoolean isNotified = new AtomicBoolean();
+        second.replication.sharedSettings().addListener(asn -> isNotified.set(true));
+        setLimit(first, "1");
+        waitUntil(isNotified::get);
+    }
+
+    private void expireLease(TestHost host) {
+        waitUntilLogged(host == first ? second : first);
+        fixture.advanceClock(LEASE_DURATION);
+        waitUntil(() -> host.replication.sharedSettings().isLost(1));
+    }
+
+    private void waitUntilLogged(TestHost host) {
+        waitUntil(() ->
+                readLoggedGeneration(host) == host.replication.sharedSettings().getGeneration());
+    }
+
+    private static void setLimit(TestHost host, String limit) throws IOException {
+        host.group.getSettingsCoordinator().prepareChange(host.getProver(1));
+        host.replication.sharedSettings().changeValues(1, Set.of(), values -> values.put("limit", limit));
     }
 
     /** A directory at the file's path makes its write fail, as a full disk does. */
@@ -111,7 +192,7 @@ class StaleSettingsTest extends StandbyTestBase {
         waitUntilModeIsReplicated();
         setPartitioned(true);
         setMode(second, "report_only");
-        waitUntil(() -> findTrustedMode(first) == null);
+        expireLease(first);
         second.stop();
         submitRequest(first, SecretsRequest.removeHost(second.fingerprint));
         waitUntil(() -> new SharedSettings(first.dataDirectory, Clock.SYSTEM).isLost(1));
@@ -140,10 +221,9 @@ class StaleSettingsTest extends StandbyTestBase {
     void twoHostsThatEachMissedAChangeRecoverTogether() throws IOException {
         setPartitioned(true);
         setMode(first, "enforce");
-        waitUntil(() -> second.replication.sharedSettings().isLost(1));
-        second.group.getSettingsCoordinator().prepareChange(second.getProver(1));
-        second.replication.sharedSettings().changeValues(1, Set.of(), values -> values.put("limit", "1"));
-        waitUntil(() -> first.replication.sharedSettings().isLost(1));
+        expireLease(second);
+        setLimit(second, "1");
+        expireLease(first);
 
         setPartitioned(false);
         waitUntil(() -> "enforce".equals(findTrustedMode(first)) && "enforce".equals(findTrustedMode(second)));

@@ -28,6 +28,11 @@ public final class EnforcementCommand {
     @Spec
     private CommandSpec spec;
 
+    static final class ShowOptions {
+        @Option(names = "--allow-outdated", description = "Also if the settings may lack a change.")
+        private boolean isOutdatedAllowed;
+    }
+
     static final class ModeOptions {
         @Parameters(paramLabel = "enforce|report-only", description = "report-only lists routes and changes none.")
         private String mode;
@@ -96,8 +101,9 @@ public final class EnforcementCommand {
     }
 
     @Command(name = "show", description = "Prints the mode, the limit, the exemptions and each router's counts.")
-    void showSettings(@Mixin RequestOptions options) throws IOException {
-        printReport(options, options.target.createReadClient().get("enforcement", JsonNode.class));
+    void showSettings(@Mixin RequestOptions options, @Mixin ShowOptions show) throws IOException {
+        String path = show.isOutdatedAllowed ? "enforcement?allow_outdated=true" : "enforcement";
+        printReport(options, options.target.createReadClient().get(path, JsonNode.class));
     }
 
     @Command(name = "routes", description = "Lists the routes that are rejected, or would be, or are exempt.")
@@ -153,6 +159,12 @@ public final class EnforcementCommand {
     private void printReport(RequestOptions options, JsonNode report) {
         if (!report.path("replicated").asBoolean()) {
             spec.commandLine().getErr().println(ReplicationWarning.TEXT);
+        }
+        if (report.path("may_be_outdated").asBoolean()) {
+            spec.commandLine()
+                    .getErr()
+                    .println("warning: these settings may lack a change, so this host only reports, whatever mode was"
+                            + " set; check them, then run 'hopproof enforcement mode'");
         }
         PrintWriter output = spec.commandLine().getOut();
         if (options.isJson) {

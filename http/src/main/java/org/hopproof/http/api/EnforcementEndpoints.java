@@ -26,12 +26,19 @@ import org.jspecify.annotations.Nullable;
 
 /** The mode, the exemptions and the limit of a network's BGP sessions, and the routes that they reject. Thread-safe. */
 record EnforcementEndpoints(Host host, Enforcement enforcement) {
+    static final String LOST_SETTINGS_MESSAGE = "the enforcement settings may lack a change, as after an old disk or"
+            + " backup or in a partition, so no route is rejected; check 'hopproof enforcement show --allow-outdated',"
+            + " then run 'hopproof enforcement mode'";
+
     private static final int DEFAULT_LIMIT = 100;
     private static final int MAX_LIMIT = 5000;
     private static final long REPLICATION_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
     private static final Executor REPLICATION_POLL = CompletableFuture.delayedExecutor(20, TimeUnit.MILLISECONDS);
 
-    /** {@code replicated} is whether every other host of the network has saved these settings. */
+    /**
+     * @param replicated whether every other host of the network has saved these settings
+     * @param mayBeOutdated whether the settings are lost; {@code mode} is then the fallback, not one that was set
+     */
     record Report(
             long asn,
             Mode mode,
@@ -39,6 +46,7 @@ record EnforcementEndpoints(Host host, Enforcement enforcement) {
             int maxUnroutedPrefixes,
             List<Exemption> exemptions,
             boolean replicated,
+            boolean mayBeOutdated,
             List<RouterEnforcement> routers) {}
 
     record RoutePage(List<RejectedRoute> routes, @Nullable String nextCursor) {}
@@ -54,14 +62,7 @@ record EnforcementEndpoints(Host host, Enforcement enforcement) {
 
     List<Endpoint> createEndpoints() {
         return List.of(
-                new Endpoint(HttpMethod.GET, "enforcement", Access.ROUTER, request -> {
-                    request.getQuery().checkNames();
-                    return host.getProvers()
-                            .getSettingsCoordinator()
-                            .fetchSettings(request.getNode().getProver())
-                            .thenApplyAsync(
-                                    unused -> createReport(request.getNode().getAsn()));
-                }),
+                new Endpoint(HttpMethod.GET, "enforcement", Access.ROUTER, this::readReport),
                 new Endpoint(HttpMethod.GET, "enforcement/routes", Access.ROUTER, this::listRoutes),
                 createChange(HttpMethod.PUT, "enforcement/mode", this::setMode),
                 createChange(HttpMethod.PUT, "enforcement/limit", this::setLimit),
@@ -74,6 +75,22 @@ record EnforcementEndpoints(Host host, Enforcement enforcement) {
                         "enforcement/exemptions",
                         (asn, request) -> enforcement.addExemption(asn, request.readBody(Exemption.Request.class))),
                 createChange(HttpMethod.DELETE, "enforcement/exemptions", this::removeExemption, "id"));
+    }
+
+    private CompletableFuture<Report> readReport(ApiRequest request) {
+        request.getQuery().checkNames("allow_outdated");
+        boolean isOutdatedAllowed = request.getQuery().getFlag("allow_outdated");
+        return host.getProvers()
+                .getSettingsCoordinator()
+                .fetchSettings(request.getNode().getProver())
+                .thenComposeAsync(unused -> {
+                    Report report = createReport(request.getNode().getAsn());
+                    if (report.mayBeOutdated() && !isOutdatedAllowed) {
+                        return CompletableFuture.failedFuture(
+                                new ApiException(HttpResponseStatus.SERVICE_UNAVAILABLE, LOST_SETTINGS_MESSAGE));
+                    }
+                    return CompletableFuture.completedFuture(report);
+                });
     }
 
     /** Returns an endpoint that responds once {@code change} is saved, in effect, and on the standbys that answer. */
@@ -119,7 +136,8 @@ record EnforcementEndpoints(Host host, Enforcement enforcement) {
     }
 
     private Report createReport(int asn) {
-        EnforcementRules rules = enforcement.readRules(asn);
+        boolean isLost = enforcement.getSettings().isLost(asn);
+        EnforcementRules rules = enforcement.readRules(asn, isLost);
         return new Report(
                 Asn.toLong(asn),
                 rules.getMode(),
@@ -127,6 +145,7 @@ record EnforcementEndpoints(Host host, Enforcement enforcement) {
                 rules.getMaxUnroutedPrefixes(),
                 rules.getExemptions(),
                 findUnconfirmedPartners(asn).isEmpty(),
+                isLost,
                 getRouterStatuses(asn));
     }
 

@@ -101,8 +101,7 @@ record StatusEndpoints(Host host, NodeServices services, EventLoopMonitor eventL
         warnings.addAll(new EnforcementHealth(enforcement.getRouterStatuses(ownAsn))
                 .findWarnings(enforcement.findUnconfirmedPartners(ownAsn)));
         if (services.enforcement().getSettings().isLost(ownAsn)) {
-            warnings.add("the enforcement settings may lack a change, as after an old disk or backup, so no route is"
-                    + " rejected; check 'hopproof enforcement show', then run 'hopproof enforcement mode'");
+            warnings.add(EnforcementEndpoints.LOST_SETTINGS_MESSAGE);
         }
         List<Long> unlisted =
                 RouterSummary.findUnlistedNeighbors(request.getNode().getProver(), routers);

@@ -321,6 +321,8 @@ paths:
     get:
       operationId: getEnforcement
       summary: The mode, the limit, the exemptions and the counts of each BGP router
+      parameters:
+        - {name: allow_outdated, in: query, description: Returns settings that may lack a change instead of status 503, schema: {type: boolean, default: false}}
       responses:
         "200": {$ref: "#/components/responses/Enforcement"}
         default: {$ref: "#/components/responses/Error"}
@@ -472,6 +474,7 @@ components:
         max_unrouted_prefixes: {type: integer}
         exemptions: {type: array, items: {$ref: "#/components/schemas/Exemption"}}
         replicated: {type: boolean}
+        may_be_outdated: {type: boolean, description: The settings may lack a change. The mode is then report_only whatever was set}
         routers: {type: array, items: {$ref: "#/components/schemas/RouterEnforcement"}}
     RouterEnforcement:
       type: object

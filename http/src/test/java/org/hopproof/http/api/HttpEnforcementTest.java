@@ -5,6 +5,7 @@ import static org.hopproof.http.api.HttpFixture.VERIFIER;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.net.http.HttpResponse;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
@@ -48,6 +49,23 @@ class HttpEnforcementTest extends HttpTestBase {
         }
         assertThat(fixture.createOperator(VERIFIER).get("enforcement", JsonNode.class))
                 .isEqualTo(settings);
+    }
+
+    @Test
+    void presentsNoFallbackAsAModeThatWasSet() throws Exception {
+        ApiClient client = fixture.createOperator(VERIFIER);
+        fixture.enforcement.getSettings().markLost(List.of(VERIFIER));
+        HttpResponse<String> response = fixture.sendAsOperator("GET", "enforcement", "");
+        assertThat(response.statusCode()).isEqualTo(503);
+        assertThat(response.body()).contains("--allow-outdated");
+        assertThat(client.get("enforcement?allow_outdated=true", JsonNode.class).toString())
+                .contains("\"may_be_outdated\":true");
+        assertThat(fixture.sendAsOperator("DELETE", "enforcement/limit", "").body())
+                .contains("\"may_be_outdated\":true");
+
+        fixture.sendAsOperator("PUT", "enforcement/mode", "{\"mode\": \"enforce\"}");
+        assertThat(client.get("enforcement", JsonNode.class).toString())
+                .contains("\"mode\":\"enforce\"", "\"may_be_outdated\":false");
     }
 
     private void assertBadRequest(String method, String path, String body, String expectedMessage) throws Exception {

@@ -76,7 +76,7 @@ final class SettingsLink {
         long elapsedNanos = System.nanoTime() - lastFetchNanos;
         if (partner.hasCurrentFormat()
                 && (elapsedNanos >= CLOCK_INTERVAL_NANOS
-                        || (elapsedNanos >= RETRY_DELAY_NANOS && settings.isAnyLost(partner.sharedAsns)))) {
+                        || (elapsedNanos >= RETRY_DELAY_NANOS && settings.isAnyBehind(partner.sharedAsns)))) {
             lastFetchNanos = System.nanoTime();
             fetchSettings(settings);
         }

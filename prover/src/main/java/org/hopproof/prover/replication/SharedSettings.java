@@ -28,6 +28,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.hopproof.core.BadInputException;
 import org.hopproof.core.path.Asn;
+import org.hopproof.log.client.LogView;
 import org.hopproof.net.Clock;
 import org.hopproof.net.DurableFiles;
 import org.hopproof.net.Fingerprint;
@@ -40,7 +41,8 @@ import org.jspecify.annotations.Nullable;
  * and an old copy undoes nothing. Thread-safe; reads take no lock.
  *
  * <p>The log holds each host's {@linkplain Generations generation}, and a host dates no two changes in one second. A
- * network's values are <b>lost</b> while a host's marker in them is behind a generation that the log has shown.
+ * network's values are <b>behind</b> while a host's marker in them is below a generation that the log has shown. They are
+ * then <b>lost</b>, unless they were current at a sync of this process that is still {@linkplain LogView#isUsable usable}.
  */
 public final class SharedSettings {
     public static final String FILE_NAME = "settings.json";
@@ -63,7 +65,7 @@ public final class SharedSettings {
      * The content of a message to another host, and of its response.
      *
      * @param wallMillis the sender's clock; null from and to version 0.3.0, which responds with nothing
-     * @param lostNetworks in a response, those of {@code networks} that are lost at the sender
+     * @param lostNetworks in a response, those of {@code networks} that are behind at the sender
      */
     @JsonInclude(JsonInclude.Include.NON_NULL)
     record Document(
@@ -86,7 +88,7 @@ public final class SharedSettings {
         }
     }
 
-    /** The values of network {@code asn} are lost until their marker of {@code host} reaches {@code generation}. */
+    /** The values of network {@code asn} are behind until their marker of {@code host} reaches {@code generation}. */
     record Requirement(long asn, Fingerprint host, long generation) {}
 
     /**
@@ -104,6 +106,9 @@ public final class SharedSettings {
 
     /** The generations that the log has shown, by ASN and host. Written without the lock, which a hung disk holds. */
     private final Map<Integer, Map<Fingerprint, Long>> requiredGenerations = new ConcurrentHashMap<>();
+
+    /** By ASN, the view of the last sync at which the values were current. */
+    private final Map<Integer, LogView> leases = new ConcurrentHashMap<>();
 
     /** Whether a requirement or an entry is in effect that the file lacks. */
     private final AtomicBoolean isUnsaved = new AtomicBoolean();
@@ -190,8 +195,31 @@ public final class SharedSettings {
         return networks.getOrDefault(asn, EMPTY);
     }
 
-    /** Returns whether the network's values may lack an acknowledged change, as after an old disk or in a partition. */
+    /**
+     * Returns whether the network's values may lack a change that is too old to ignore, as after an old disk or in a long
+     * partition. It turns true without a call of the listeners when a lease expires.
+     */
     public boolean isLost(int asn) {
+        if (!isBehind(asn)) {
+            return false;
+        }
+        LogView lease = leases.get(asn);
+        return lostAsns.contains(asn) || lease == null || !lease.isUsable(clock);
+    }
+
+    /** Records that the network's values include each partner's generation in {@code view}. Never blocks. */
+    public void renewLease(int asn, LogView view) {
+        if (!isBehind(asn)) {
+            leases.put(asn, view);
+        }
+    }
+
+    /** Call it before {@link #requireGeneration} for a host that the lease has not covered. */
+    public void revokeLease(int asn) {
+        leases.remove(asn);
+    }
+
+    private boolean isBehind(int asn) {
         return lostAsns.contains(asn)
                 || !findUnmetRequirements(asn, getSnapshot(asn)).isEmpty();
     }
@@ -209,7 +237,7 @@ public final class SharedSettings {
     }
 
     /**
-     * Makes the network's values lost until they {@linkplain #includesGeneration include} a generation that the log
+     * Makes the network's values behind until they {@linkplain #includesGeneration include} a generation that the log
      * shows. That takes effect at once, and is saved by the next write. Never blocks.
      */
     public void requireGeneration(int asn, Fingerprint host, long loggedGeneration) {
@@ -345,9 +373,16 @@ public final class SharedSettings {
         mergeEntries(Map.of(Asn.toLong(asn), computeChanges(asn, assignedKeys, editor)), Set.of(), true);
     }
 
-    /** Like {@link #changeValues}, for a change by which the operator accepts the values, so that they are not lost. */
+    /**
+     * Like {@link #changeValues}, for a change by which the operator accepts values that are lost. Values under a lease
+     * stay behind, because the operator has had no warning of what they lack.
+     */
     public synchronized void confirmValues(int asn, Set<String> assignedKeys, Consumer<Map<String, String>> editor)
             throws IOException {
+        if (!isLost(asn)) {
+            changeValues(asn, assignedKeys, editor);
+            return;
+        }
         Map<String, Entry> changes = computeChanges(asn, assignedKeys, editor);
         findUnmetRequirements(asn, getSnapshot(asn))
                 .forEach((host, required) -> changes.putAll(Generations.createMarker(host, required)));
@@ -546,14 +581,14 @@ public final class SharedSettings {
         Set<Integer> selectedAsns = asns.isEmpty() ? sharedAsns : asns;
         // Read before the entries, so that a network that is not listed as lost has those that ended its loss.
         Set<Long> lostNetworks =
-                selectedAsns.stream().filter(this::isLost).map(Asn::toLong).collect(Collectors.toSet());
+                selectedAsns.stream().filter(this::isBehind).map(Asn::toLong).collect(Collectors.toSet());
         Map<Integer, Snapshot> snapshots =
                 selectedAsns.stream().collect(Collectors.toMap(asn -> asn, this::getSnapshot));
         return encodeDocument(
                 new Document(MESSAGE_VERSION, mapEntries(snapshots), clock.getWallMillis(), lostNetworks));
     }
 
-    /** Merges a response, which ends {@link #markLost} for the networks that are not lost at {@code sender}. */
+    /** Merges a response, which ends {@link #markLost} for the networks that are not behind at {@code sender}. */
     void mergeFetched(byte[] response, Fingerprint sender, Set<Integer> sharedAsns) throws IOException {
         if (response.length > 0) {
             Document document = decodeDocument(response, sender);
@@ -570,9 +605,9 @@ public final class SharedSettings {
         }
     }
 
-    boolean isAnyLost(Set<Integer> asns) {
+    boolean isAnyBehind(Set<Integer> asns) {
         return Stream.concat(lostAsns.stream(), requiredGenerations.keySet().stream())
-                .anyMatch(asn -> asns.contains(asn) && isLost(asn));
+                .anyMatch(asn -> asns.contains(asn) && isBehind(asn));
     }
 
     private Document decodeDocument(byte[] message, Fingerprint sender) throws IOException {

@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps the {@link EnforcementRules} of a host's networks in its {@link SharedSettings}, and applies them to the BGP
- * routers when they change here or on another host, and when an exemption expires. Thread-safe. The settings call it
+ * routers when they change here or on another host, and when an exemption or the settings' lease expires. Thread-safe. The settings call it
  * under their lock, so it never changes them under its own.
  */
 public final class Enforcement implements AutoCloseable {
@@ -51,7 +51,7 @@ public final class Enforcement implements AutoCloseable {
     /** Polled, because an expiry is a time of the wall clock, which can be stepped. */
     private static final int EXPIRY_POLL_MILLIS = 250;
 
-    private record AppliedRules(long firstExpiryMillis, CompletableFuture<Void> completion) {}
+    private record AppliedRules(long firstExpiryMillis, boolean isLost, CompletableFuture<Void> completion) {}
 
     private final SharedSettings settings;
     private final Clock clock;
@@ -95,7 +95,11 @@ public final class Enforcement implements AutoCloseable {
 
     /** A network whose settings are lost only reports, because its operator may have exempted any route. */
     public EnforcementRules readRules(int asn) {
-        boolean isLost = settings.isLost(asn);
+        return readRules(asn, settings.isLost(asn));
+    }
+
+    /** @param isLost the result of {@link SharedSettings#isLost}, for a caller that also needs it */
+    public EnforcementRules readRules(int asn, boolean isLost) {
         Map<String, SharedSettings.Entry> entries = settings.getEntries(asn);
         SharedSettings.Entry modeEntry = entries.getOrDefault(MODE_KEY, UNSET);
         Map<String, Mode> routerModes = new HashMap<>();
@@ -140,19 +144,20 @@ public final class Enforcement implements AutoCloseable {
     }
 
     private synchronized void applyRules(int asn) {
-        EnforcementRules rules = readRules(asn);
+        boolean isLost = settings.isLost(asn);
+        EnforcementRules rules = readRules(asn, isLost);
         long firstExpiryMillis = rules.getExemptions().stream()
                 .mapToLong(Exemption::computeExpiryMillis)
                 .min()
                 .orElse(Long.MAX_VALUE);
         CompletableFuture<Void> completion = CompletableFuture.allOf(
                 getRouters(asn).stream().map(router -> router.applyRules(rules)).toArray(CompletableFuture<?>[]::new));
-        appliedRules.put(asn, new AppliedRules(firstExpiryMillis, completion));
+        appliedRules.put(asn, new AppliedRules(firstExpiryMillis, isLost, completion));
     }
 
     private void applyExpiries() {
         appliedRules.forEach((asn, applied) -> {
-            if (applied.firstExpiryMillis() <= clock.getWallMillis()) {
+            if (applied.firstExpiryMillis() <= clock.getWallMillis() || applied.isLost() != settings.isLost(asn)) {
                 applyRules(asn);
             }
         });

@@ -1,14 +1,19 @@
 package org.hopproof.router.enforcement;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.hopproof.net.Polling.waitUntil;
 
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import org.hopproof.log.client.LogView;
 import org.hopproof.net.Clock;
+import org.hopproof.net.Fingerprint;
 import org.hopproof.net.WallClock;
 import org.hopproof.prover.replication.SharedSettings;
 import org.junit.jupiter.api.Test;
@@ -66,6 +71,42 @@ class EnforcementMergeTest {
         }
         try (Enforcement restarted = openEnforcement(directory)) {
             assertThat(restarted.readRules(ASN).getMode()).isEqualTo(Mode.ENFORCE);
+        }
+    }
+
+    @Test
+    void routersFallBackToReportingWhenTheLeaseExpires() throws IOException {
+        try (Enforcement enforcement = openEnforcement(directory)) {
+            RecordingRouter router = new RecordingRouter();
+            enforcement.addRouter(ASN, router);
+            // An offset into the future keeps the system's monotonic clock from ending the lease.
+            long syncNanos = System.nanoTime() + 3_600_000_000_000L;
+            enforcement.getSettings().renewLease(ASN, new LogView(null, syncNanos, wallMillis.get()));
+            enforcement.getSettings().requireGeneration(ASN, Fingerprint.fromBytes(new byte[32]), 1);
+            assertThat(router.mode).isEqualTo(Mode.ENFORCE);
+
+            wallMillis.addAndGet(LogView.USABLE_MILLIS);
+            waitUntil(() -> router.mode == Mode.REPORT_ONLY);
+        }
+    }
+
+    private static final class RecordingRouter implements EnforcedRouter {
+        private volatile Mode mode;
+
+        @Override
+        public CompletableFuture<Void> applyRules(EnforcementRules rules) {
+            mode = rules.getMode();
+            return CompletableFuture.completedFuture(null);
+        }
+
+        @Override
+        public RouterEnforcement getStatus() {
+            throw new UnsupportedOperationException();
+        }
+
+        @Override
+        public CompletableFuture<List<RejectedRoute>> listRejectedRoutes(int firstIndex, int limit) {
+            throw new UnsupportedOperationException();
         }
     }
 
