@@ -4,6 +4,7 @@ import java.util.List;
 import org.hopproof.promises.history.Event.Exchange;
 import org.hopproof.promises.history.Event.Host;
 import org.hopproof.promises.history.Event.Result;
+import org.hopproof.promises.history.Topology;
 
 /** A successful {@code rotate keys} or {@code rotate credential router}, timed by the clock of its host's machine. */
 public record Rotation(Host host, long sentMs, long receivedMs, boolean rotatesKeys) implements Exchange {
@@ -28,8 +29,15 @@ public record Rotation(Host host, long sentMs, long receivedMs, boolean rotatesK
     boolean allowsUnknown(Result result) {
         return rotatesKeys
                 && result.reason().equals("peering_unconfirmed")
-                && result.path().contains(host.asn())
+                && hasOwnPeering(result.path())
                 && result.receivedMs() >= sentMs
                 && result.sentMs() <= receivedMs + KEY_TRANSITION_MS;
+    }
+
+    private boolean hasOwnPeering(List<Integer> path) {
+        int index = path.indexOf(host.asn());
+        return index >= 0
+                && path.subList(Math.max(0, index - 1), Math.min(path.size(), index + 2)).stream()
+                        .anyMatch(Topology.getNetwork(host.asn()).peers()::contains);
     }
 }

@@ -134,6 +134,17 @@ class PrivacyHistoryTest extends HistoryFixture {
     }
 
     @Test
+    void rejectsUnprovenPeeringOfOtherNetworksInKeyRotation() {
+        rotations = Rotation.parseRotations(List.of("19 20 credential 64505 0", "19 20 keys 64507 0"));
+        events.add(new LogRead(0, 64507, 18_000, 18_001, 1, "g1", "old key"));
+        events.add(new LogRead(0, 64507, 21_000, 21_001, 1, "g1", "new key"));
+        assertViolations();
+        events.add(createResult(
+                Request.VERIFY, List.of(64501, 64502, 64507), 30_000, UNKNOWN, "peering_unconfirmed", List.of()));
+        assertViolations(Promise.AVAILABILITY);
+    }
+
+    @Test
     void rejectsPeeringThatStaysUnprovenAfterKeyRotation() {
         Result unknown = createResult(
                 Request.VERIFY, List.of(64501, 64502, 64507), 60_000, UNKNOWN, "peering_unconfirmed", List.of());
