@@ -6,7 +6,7 @@ A model found it on 72a28ff1 by pausing the test's processes for 300 ms: one run
 
 **Fix.** The relay replies as before, and does not count a lookup for AS 0. Hosts of 0.3.0 send the same probe. The test still expects no miss.
 
-The test also allowed no refusal, but a host must refuse a request that has waited too long for its stalled event loop. Accepting `overloaded` after 30 ms was tried. A model that reviewed it judged that weaker, so it was undone, and a stall can still fail the test on a refusal.
+The test also allowed no refusal; see [bug-tests-fail-on-stalls.md](bug-tests-fail-on-stalls.md).
 
 With both relays paused for 400 ms about once a second, two cases had 2 and 4 misses before the fix, and a third had 59 refusals. Afterwards none had a miss.
 

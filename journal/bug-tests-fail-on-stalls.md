@@ -1,15 +1,32 @@
-# A stalled process fails `BenchTest` and `StandbyLabTest` without a product bug (open)
+# A stalled process failed `SealedAnswersTest`, `BenchTest` and `StandbyLabTest` without a product bug
 
-A model found both by reading the tests of 72a28ff1, and another showed them with pauses of 400 ms about once a second. Neither was seen to fail without such pauses.
+A model found it by reading the tests of 72a28ff1, and another showed it with pauses. `SealedAnswersTest` later failed on 2 loaded cores, with 9 refusals.
 
-**`BenchTest`** allows 0.1% of the questions to reach provers. A lookup at a relay that stalls for 80 ms becomes a live question by design, and with both relays paused 1,371 of 2,090 did.
-Tried: a lab whose lookups never time out. It passed with the pauses, but could no longer detect a spurious timeout.
+**Cause.** Each test forbade what the design gives after a stall.
 
-**`StandbyLabTest`** repeats only `timeout` and `overloaded`. A host that is silent for 250 ms counts as down, so a stall of the surviving host during a restart gives `unreachable`: 3 of 3 runs failed.
-Tried: repeating `unreachable` after a timeout of the same update. It passed 2 of 2 runs, but could hide a slow failover.
+| Test | Forbade | Design |
+|---|---|---|
+| `SealedAnswersTest` | Any refusal | A request that has waited too long is refused as `overloaded` |
+| `BenchTest` | 0.1% of live questions | A lookup at a relay that is silent for 80 ms becomes a live question |
+| `StandbyLabTest` | `unreachable` while one host is lost | The other host is down after 250 ms of silence, beyond its round trips |
 
-A model that wrote neither change judged both weaker than the old tests, so both were undone.
+**Failed attempts.** Accepting `overloaded` after 30 ms, lookups that never time out, and repeating `unreachable` after a timeout all passed with pauses.
+A model that wrote none of them judged them weaker, since they hid a spurious refusal, a spurious timeout and a slow failover, so they were undone.
+
+**Fix.** Each claim is checked twice.
+
+- `TimingTest` checks it without exceptions in virtual time, on real relays, endpoints and verifiers, with pauses just short of each limit. It also bounds the time of a failover, which no test did.
+  Six planted defects must be detected: an early refusal, two spurious lookup timeouts, two slow failovers and an early silence timeout.
+- The tests on real processes accept only the designed outcome, and only if `StallLog` shows a stall at that time, of half the limit that was exceeded; the half allows for its resolution of 10 ms.
+  The evidence comes from a thread in each host and relay that times itself and the event loops, and reads none of the product's timers. Without a stall the old assertions apply.
+
+**Limits.** An event loop that computes, or is in a system call, for that long counts as stalled; one that sleeps or waits for a lock does not.
+On a machine that is starved throughout, the evidence is always there, and `TimingTest` alone holds the claims. Its rolling restart has fixed answers in place of provers.
+
+A lab also took a process that another program had stopped for one that it had paused, and left out its counters. It now waits for them.
 
 **No bug:** the 390 to 400 answers of `RelayBenchCommandTest` are the questions offered, which no stall changes.
 
-A lab takes a process under SIGSTOP for one that it paused itself, and reads no counters from it. Such a pause can also fail these tests, where a lack of CPU cannot.
+**Cost.** `TimingTest` adds about half a minute of one core.
+
+**Test.** `TimingTest`, and `LabTest.countersAwaitAProcessUnlessTheLabHasPausedIt`.

@@ -237,7 +237,7 @@ public final class Lab implements Cluster, AutoCloseable {
         return statuses;
     }
 
-    /** Returns the present counters of each process that is executing, by pid. */
+    /** Returns the present counters of each live process that this lab has not paused, by pid. */
     public Map<Long, Map<Counter, Long>> readCounters() throws IOException {
         return group.readCounters();
     }

@@ -104,6 +104,11 @@ record LabFiles(Path directory) {
         writeValue(name + ".pid.json", process);
     }
 
+    /** Returns the file that exists while the lab has paused the process {@code name}. */
+    Path getPauseFile(String name) {
+        return getControlDirectory().resolve(name + ".paused");
+    }
+
     Optional<Report> readReport(String name) throws IOException {
         return readValue(name + ".report.json", Report.class);
     }

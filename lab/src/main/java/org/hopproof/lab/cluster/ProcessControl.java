@@ -33,6 +33,7 @@ record ProcessControl(LabFiles files, Launch launch) {
             // The file of a killed owner would end the new process at once.
             files.deleteOwner();
         }
+        Files.deleteIfExists(files.getPauseFile(getName()));
         List<String> command = new ArrayList<>();
         if (launch.detached() && Files.isExecutable(SETSID)) {
             // In its own session, the process gets no signal that is meant for the terminal's jobs.
@@ -73,6 +74,11 @@ record ProcessControl(LabFiles files, Launch launch) {
                 .isPresent();
     }
 
+    /** Returns whether the lab has paused the process. One that another program has paused is only stalled. */
+    boolean checkPausedByLab() throws IOException {
+        return Files.exists(files.getPauseFile(getName())) && !checkExecuting();
+    }
+
     /** Returns whether the process is ready, and fails with the end of its output if it has exited. */
     boolean checkReady() throws IOException {
         if (findProcess().isEmpty()) {
@@ -111,6 +117,11 @@ record ProcessControl(LabFiles files, Launch launch) {
     void setPaused(boolean isPaused) throws IOException {
         ProcessId process = findProcess()
                 .orElseThrow(() -> new IOException(getName() + " is stopped; start it with: hopproof lab restart"));
+        if (isPaused) {
+            Files.write(files.getPauseFile(getName()), new byte[0]);
+        } else {
+            Files.deleteIfExists(files.getPauseFile(getName()));
+        }
         process.sendSignal(isPaused ? "STOP" : "CONT");
         Polling.waitUntil(
                 getName() + (isPaused ? " to pause" : " to resume"),

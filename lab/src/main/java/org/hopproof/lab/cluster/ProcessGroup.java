@@ -216,13 +216,18 @@ final class ProcessGroup {
                 .count();
     }
 
-    /** Returns the present counters of each process that is executing, by pid. */
+    /** Returns the present counters of each live process that the lab has not paused, by pid. */
     Map<Long, Map<Counter, Long>> readCounters() throws IOException {
-        changeFaults(faults -> faults.withRules(List.of()));
+        long generation =
+                files.updateFaults(faults -> faults.withRules(List.of())).generation();
         Map<Long, Map<Counter, Long>> counters = new HashMap<>();
         for (ProcessControl control : controls.values()) {
+            Polling.waitUntil(
+                    control.getName() + " to report its counters",
+                    FAULT_TIMEOUT,
+                    () -> control.checkPausedByLab() || checkFaultsApplied(control, generation));
             Report report = control.findReport().orElse(null);
-            if (report != null && report.counters() != null && control.checkExecuting()) {
+            if (report != null && report.counters() != null && !control.checkPausedByLab()) {
                 counters.put(report.process().pid(), report.counters());
             }
         }
@@ -236,10 +241,13 @@ final class ProcessGroup {
             Polling.waitUntil(
                     control.getName() + " to apply the fault",
                     FAULT_TIMEOUT,
-                    () -> !control.checkExecuting()
-                            || control.findReport()
-                                    .map(report -> report.faultGeneration() >= generation)
-                                    .orElse(true));
+                    () -> !control.checkExecuting() || checkFaultsApplied(control, generation));
         }
+    }
+
+    private static boolean checkFaultsApplied(ProcessControl control, long generation) throws IOException {
+        return control.findReport()
+                .map(report -> report.faultGeneration() >= generation)
+                .orElse(true);
     }
 }

@@ -5,8 +5,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.lang.reflect.Proxy;
+import java.nio.file.Path;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Function;
 import org.hopproof.core.BadInputException;
 import org.hopproof.core.policy.Policy;
@@ -14,21 +17,33 @@ import org.hopproof.lab.cluster.Cluster;
 import org.hopproof.lab.cluster.Counter;
 import org.hopproof.lab.cluster.Lab;
 import org.hopproof.lab.cluster.LabOptions;
+import org.hopproof.lab.cluster.Polling;
+import org.hopproof.lab.cluster.ProcessKind;
+import org.hopproof.lab.cluster.StallLog;
 import org.hopproof.lab.topology.Topology;
 import org.hopproof.lab.topology.TopologyGenerator;
+import org.hopproof.relay.link.Timing;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /** Runs the scenarios against one small lab of real processes. Misses depend on the machine and are not asserted. */
 class BenchTest {
     private static final Topology TOPOLOGY = TopologyGenerator.generate(120, 5);
+    private static final double MAX_LIVE_SHARE = 0.001;
+
+    /** When each phase was measured. */
+    private static final IdentityHashMap<PhaseReport, StallLog.Interval> INTERVALS = new IdentityHashMap<>();
+
+    private static StallLog stallLog;
     private static Lab lab;
 
     @BeforeAll
-    static void startLab() throws IOException {
+    static void startLab(@TempDir Path stallDirectory) throws IOException {
         LabOptions options = LabOptions.createLightweight();
         options.hostCount = 2;
+        stallLog = StallLog.install(options, stallDirectory);
         lab = Lab.createTemporary(TOPOLOGY, options);
     }
 
@@ -60,7 +75,15 @@ class BenchTest {
         BenchTarget whole = BenchTarget.ofLab(lab);
         BenchTarget target = new BenchTarget(
                 cluster, lab, whole.linkTokens(), whole.processNames(), whole.hostNamesByAsn(), whole.hostSites());
-        return Bench.runScenarios(target, List.of(parameters), null, report -> {});
+        long[] startNanos = {0};
+        parameters.progress = line -> startNanos[0] = line.startsWith("Measuring ") ? System.nanoTime() : startNanos[0];
+        return Bench.runScenarios(
+                target,
+                List.of(parameters),
+                null,
+                report -> report.phases()
+                        .forEach(phase ->
+                                INTERVALS.putIfAbsent(phase, new StallLog.Interval(startNanos[0], System.nanoTime()))));
     }
 
     private static BenchReport runScenario(Cluster cluster, BenchParameters parameters) throws IOException {
@@ -80,12 +103,28 @@ class BenchTest {
         return report;
     }
 
-    private static void assertSealedAnswers(PhaseReport phase) {
+    private static void assertSealedAnswers(PhaseReport phase) throws IOException {
         assertThat(phase.usage().getEndValue(Counter.STORED_BUNDLES)).isEqualTo(2L * TOPOLOGY.getSize());
         assertThat(phase.usage().getIncrease(Counter.LOOKUP_HITS)).isPositive();
-        assertThat(phase.shares().get(PhaseReport.PROVER_SHARE))
-                .as(phase.name())
-                .matches(share -> share.total() > 0 && share.computeRatio() < 0.001);
+        Share liveShare = phase.shares().get(PhaseReport.PROVER_SHARE);
+        assertThat(liveShare.total()).as(phase.name()).isPositive();
+        StallLog.Interval interval = Objects.requireNonNull(INTERVALS.get(phase));
+        if (liveShare.computeRatio() >= MAX_LIVE_SHARE) {
+            // A stall explains lookups that time out, and none that a relay could not answer. Both relays count each of
+            // those.
+            long missCount = phase.usage().getIncrease(Counter.LOOKUP_MISSES)
+                    + phase.usage().getIncrease(Counter.AWAITED_LOOKUPS);
+            assertThat(missCount / 2.0 / liveShare.total()).as(phase.name()).isLessThan(MAX_LIVE_SHARE);
+            Polling.waitUntil(
+                    "a stall that explains the live questions of " + phase.name() + ", " + liveShare,
+                    StallLog.TIMEOUT,
+                    () -> sumStallMillis(ProcessKind.RELAY, interval) >= Timing.LOOKUP_TIMEOUT_MILLIS / 2
+                            || sumStallMillis(ProcessKind.HOST, interval) >= Timing.LINK_TIMEOUT_MILLIS / 2);
+        }
+    }
+
+    private static long sumStallMillis(ProcessKind kind, StallLog.Interval interval) throws IOException {
+        return stallLog.sumStallMillis(lab, process -> process.kind() == kind, interval);
     }
 
     @Test

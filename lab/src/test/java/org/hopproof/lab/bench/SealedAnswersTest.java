@@ -13,9 +13,13 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.PrimitiveIterator;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import java.util.zip.CRC32C;
 import org.hopproof.core.verdict.Reason;
+import org.hopproof.core.verdict.Result;
 import org.hopproof.core.verdict.Verdict;
 import org.hopproof.formats.text.PolicyChange;
 import org.hopproof.formats.text.PolicyList;
@@ -26,6 +30,7 @@ import org.hopproof.lab.cluster.LabOptions;
 import org.hopproof.lab.cluster.Polling;
 import org.hopproof.lab.cluster.ProcessStatus;
 import org.hopproof.lab.cluster.SourceMutation;
+import org.hopproof.lab.cluster.StallLog;
 import org.hopproof.lab.topology.RoutePlanner;
 import org.hopproof.lab.topology.Topology;
 import org.hopproof.lab.topology.TopologyGenerator;
@@ -33,6 +38,7 @@ import org.hopproof.lab.topology.TrafficPatterns;
 import org.hopproof.lab.workload.LoadDriver;
 import org.hopproof.lab.workload.LoadReport;
 import org.hopproof.lab.workload.LoadRun;
+import org.hopproof.lab.workload.ResultInspector;
 import org.hopproof.lab.workload.StoredLinkTokens;
 import org.hopproof.lab.workload.Workload.Operation;
 import org.hopproof.net.FileTrees;
@@ -56,9 +62,13 @@ class SealedAnswersTest {
     private static final int MAX_FILE_BYTES = 1000;
     private static final LabOptions OPTIONS = LabOptions.createLightweight();
 
+    /** Below its capacity, a host refuses only a request that has waited for longer than this. */
+    private static final int MIN_REFUSAL_WAIT_MILLIS = 30;
+
     @TempDir
     static Path mutatedClasses;
 
+    private static StallLog stallLog;
     private static Lab lab;
     private static PrimitiveIterator.OfInt coldVerifiers;
 
@@ -67,8 +77,11 @@ class SealedAnswersTest {
         byte[] editFile(Path file, byte[] content) throws IOException;
     }
 
+    private record Refusal(Result result, long latencyNanos, long receivedNanos) {}
+
     @BeforeAll
-    static void startLab() throws IOException {
+    static void startLab(@TempDir Path stallDirectory) throws IOException {
+        stallLog = StallLog.install(OPTIONS, stallDirectory);
         OPTIONS.hostCount = 3;
         OPTIONS.replicaCount = 1;
         OPTIONS.classPath = mutatedClasses + File.pathSeparator + OPTIONS.classPath;
@@ -102,7 +115,8 @@ class SealedAnswersTest {
         lab.kill("host-1");
         lab.kill("host-2");
         for (String relay : RELAYS) {
-            lab.restart(relay);
+            lab.startProcess(relay);
+            Polling.waitUntil(relay + " to be ready", TIMEOUT, () -> lab.awaitReady(relay));
         }
 
         ResourceUsage usage = decideTable();
@@ -323,26 +337,50 @@ class SealedAnswersTest {
         VerdictChecker checker = new VerdictChecker(TOPOLOGY, true);
         RouteTracker tracker = new RouteTracker(table, checker, (first, second) -> 0);
         ResourceMeter meter = new ResourceMeter(lab);
+        Queue<Refusal> refusals = new ConcurrentLinkedQueue<>();
         try (LoadDriver driver = LoadDriver.connect(
                 List.of(lab.getRouterProfile(TOPOLOGY.getAsn(verifier))),
                 1,
                 TIMEOUT,
                 LoadDriver.DEFAULT_SEND_INTERVAL)) {
             driver.setChangeInspectors(tracker::createChangeInspector);
-            LoadRun run = driver.prepareRun(table, new StoredLinkTokens(lab), tracker::createInspector);
+            LoadRun run = driver.prepareRun(
+                    table, new StoredLinkTokens(lab), () -> collectRefusals(tracker.createInspector(), refusals));
             long startNanos = System.nanoTime();
             tracker.setStartNanos(startNanos);
             run.start(startNanos);
             LoadReport report = run.awaitReport();
             assertThat(report.getResultCount()).isEqualTo(TOPOLOGY.getSize() - 1);
-            assertThat(report.getCount(Verdict.REFUSED))
-                    .as("refusals among %s", report.getTimeline().countMissesByTime())
-                    .isZero();
+            assertThat(report.getCount(Verdict.REFUSED)).isEqualTo(refusals.size());
+            for (Refusal refusal : refusals) {
+                assertCausedByStall(refusal, report);
+            }
             assertThat(List.of(Reason.BAD_PROOF, Reason.PEERING_UNCONFIRMED, Reason.BUDGET_EXCEEDED))
                     .allMatch(reason -> report.getCount(reason) == 0);
             Polling.waitUntil("a decided verdict for every route", TIMEOUT, tracker::isSettled);
         }
         assertThat(checker.getExamples()).isEmpty();
         return meter.stop(0);
+    }
+
+    private static ResultInspector collectRefusals(ResultInspector inspector, Queue<Refusal> refusals) {
+        return (index, result, latencyNanos) -> {
+            inspector.onResult(index, result, latencyNanos);
+            if (result.verdict == Verdict.REFUSED) {
+                refusals.add(new Refusal(result.copy(), latencyNanos, System.nanoTime()));
+            }
+        };
+    }
+
+    /** Accepts only the refusal of a request that has waited, and only if a process was stalled during that wait. */
+    private static void assertCausedByStall(Refusal refusal, LoadReport report) throws IOException {
+        assertThat(refusal.result.reason).isEqualTo(Reason.OVERLOADED);
+        assertThat(refusal.result.detail).isNull();
+        assertThat(TimeUnit.NANOSECONDS.toMillis(refusal.latencyNanos)).isGreaterThanOrEqualTo(MIN_REFUSAL_WAIT_MILLIS);
+        var wait = new StallLog.Interval(refusal.receivedNanos - refusal.latencyNanos, refusal.receivedNanos);
+        Polling.waitUntil(
+                "a stall that explains a refusal among " + report.getTimeline().countMissesByTime(),
+                StallLog.TIMEOUT,
+                () -> stallLog.sumStallMillis(lab, process -> true, wait) >= MIN_REFUSAL_WAIT_MILLIS / 2);
     }
 }

@@ -117,6 +117,24 @@ class LabTest {
     }
 
     @Test
+    void countersAwaitAProcessUnlessTheLabHasPausedIt() throws IOException {
+        ProcessStatus host = lab.getProcesses().get(0);
+        ProcessId process = ProcessId.find(host.pid()).orElseThrow();
+        lab.pause(host.name());
+        assertThat(lab.readCounters()).doesNotContainKey(host.pid());
+        lab.resume(host.name());
+
+        process.sendSignal("STOP");
+        Process resumer = new ProcessBuilder("sh", "-c", "sleep 1; kill -s CONT " + host.pid()).start();
+        try {
+            assertThat(lab.readCounters()).containsKey(host.pid());
+        } finally {
+            resumer.onExit().join();
+        }
+        lab.awaitAllReady(line -> {});
+    }
+
+    @Test
     void isolatedProverGivesUnknownOnAColdCacheUntilItIsHealed() throws IOException {
         String host = lab.getHostName(LEFT_TRANSIT);
         lab.isolate(host);

@@ -28,6 +28,7 @@ import org.hopproof.http.api.ApiClient;
 import org.hopproof.lab.topology.Topology;
 import org.hopproof.net.FileTrees;
 import org.hopproof.prover.budget.BudgetReport;
+import org.hopproof.relay.link.Timing;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -42,6 +43,10 @@ class StandbyLabTest {
     private static final int NETWORK_COUNT = 240;
     private static final int[] NONE = {};
 
+    /** Covers the cached failure, the next probe and a reconnection after a stall. */
+    private static final Duration RECOVERY_TIME = Duration.ofSeconds(1);
+
+    private static StallLog stallLog;
     private static Lab lab;
     private static VerifyClient client;
 
@@ -52,10 +57,11 @@ class StandbyLabTest {
     }
 
     @BeforeAll
-    static void startLab() throws IOException {
+    static void startLab(@TempDir Path stallDirectory) throws IOException {
         LabOptions options = LabOptions.createLightweight();
         options.hostCount = 3;
         options.standbyCount = 1;
+        stallLog = StallLog.install(options, stallDirectory);
         lab = Lab.createTemporary(
                 new Topology(IntStream.rangeClosed(1, NETWORK_COUNT)
                         .mapToObj(asn -> new Policy(
@@ -87,12 +93,34 @@ class StandbyLabTest {
     }
 
     /** A slow machine may miss the deadline, which this test does not measure. */
-    private static Result verifyInTime(ClientProfile profile, Update update) throws IOException {
-        return Polling.waitForValue(
-                "a result in time",
-                TIMEOUT,
-                () -> Optional.of(client.verify(profile, update, false).join())
-                        .filter(result -> result.reason != Reason.TIMEOUT && result.reason != Reason.OVERLOADED));
+    private static Result verifyInTime(int verifier, String lostHost, Update update) throws IOException {
+        ClientProfile profile = findProfileAvoiding(verifier, lostHost);
+        return Polling.waitForValue("a result in time", TIMEOUT, () -> {
+            long startNanos = System.nanoTime();
+            Result result = client.verify(profile, update, false).join();
+            if (result.reason == Reason.UNREACHABLE && result.verdict == Verdict.UNKNOWN) {
+                assertSurvivorStalled(lostHost, startNanos);
+                return Optional.empty();
+            }
+            return Optional.of(result)
+                    .filter(unused -> result.reason != Reason.TIMEOUT && result.reason != Reason.OVERLOADED);
+        });
+    }
+
+    /** A network whose first host is lost is unreachable only while its other host, or the way there, is silent too. */
+    private static void assertSurvivorStalled(String lostHost, long requestNanos) throws IOException {
+        var interval = new StallLog.Interval(requestNanos - RECOVERY_TIME.toNanos(), System.nanoTime());
+        Polling.waitUntil(
+                "a stall that explains an unreachable network while " + lostHost + " is lost",
+                StallLog.TIMEOUT,
+                () -> stallLog.sumStallMillis(lab, process -> !process.name().equals(lostHost), interval)
+                        >= Timing.SILENCE_TIMEOUT_MILLIS / 2);
+    }
+
+    /** {@link Lab#restart} returns early if the host or a majority of the log is stalled by a signal at that moment. */
+    private static void restartHost(String name) throws IOException {
+        lab.startProcess(name);
+        Polling.waitUntil(name + " to be ready", ProcessGroup.READY_TIMEOUT, () -> lab.awaitReady(name));
     }
 
     private static ClientProfile findProfileAvoiding(int asn, String hostName) {
@@ -113,19 +141,18 @@ class StandbyLabTest {
         }
         try {
             for (int verifier = 10 * fault.ordinal() + 10; verifier % 10 < 6; verifier++) {
-                assertThat(verifyInTime(findProfileAvoiding(verifier, host), createPath(asn)).verdict)
+                assertThat(verifyInTime(verifier, host, createPath(asn)).verdict)
                         .isEqualTo(Verdict.VALID);
             }
             var report =
                     createOperator(asn, 1).sendPolicyChange(new PolicyChange().add(PolicyList.PROVIDERS, 1), false);
             assertThat(report.path("epoch").asInt()).isEqualTo(2);
             assertThat(report.path("replicated").asBoolean(true)).isFalse();
-            assertThat(verifyInTime(findProfileAvoiding(asn, host), Update.of(Role.OBSERVER, 1, asn))
-                            .getSenderEpoch(0))
+            assertThat(verifyInTime(asn, host, Update.of(Role.OBSERVER, 1, asn)).getSenderEpoch(0))
                     .isEqualTo(2);
         } finally {
             switch (fault) {
-                case KILL -> lab.restart(host);
+                case KILL -> restartHost(host);
                 case PAUSE -> lab.resume(host);
                 case ISOLATE -> lab.heal(host);
             }
@@ -158,7 +185,7 @@ class StandbyLabTest {
         if (!isEmpty) {
             FileTrees.copySecret(oldDisk, lab.getDataDirectory(host));
         }
-        assertThat(lab.restart(host)).isTrue();
+        restartHost(host);
         ApiClient restarted = createOperator(asn, 0);
         assertThat(restarted.getPolicy()).isEqualTo(policy);
         BudgetReport budget = restarted.get("budget", BudgetReport.class);
@@ -176,7 +203,7 @@ class StandbyLabTest {
             CompletableFuture<List<Result>> load =
                     CompletableFuture.supplyAsync(() -> verifyWhile(isRestarting, host.name(), random));
             try {
-                assertThat(lab.restart(host.name())).isTrue();
+                restartHost(host.name());
                 lab.awaitAllReady(line -> {});
             } finally {
                 isRestarting.set(false);
@@ -192,8 +219,8 @@ class StandbyLabTest {
         List<Result> results = new ArrayList<>();
         try {
             do {
-                ClientProfile profile = findProfileAvoiding(1 + random.nextInt(100), hostName);
-                results.add(verifyInTime(profile, createPath(150 + random.nextInt(NETWORK_COUNT - 150))));
+                int verifier = 1 + random.nextInt(100);
+                results.add(verifyInTime(verifier, hostName, createPath(150 + random.nextInt(NETWORK_COUNT - 150))));
             } while (isRestarting.get());
         } catch (IOException e) {
             throw new UncheckedIOException(e);

@@ -33,6 +33,9 @@ final class SimulatedHost extends SimulatedMachine {
     /** While true, the host replies to probes and to no question. */
     boolean withholdsAnswers;
 
+    /** The live questions that have reached this host. */
+    int questionCount;
+
     private final int[] relayIndexes;
     private LogMirror mirror;
     private ProverGroup provers;
@@ -68,6 +71,7 @@ final class SimulatedHost extends SimulatedMachine {
         provers.startPublishing(new UnawaitedPublisher(endpoint.getBundlePublisher()));
         provers.whenReady().join();
         endpoint.setHandler((question, writer) -> {
+            questionCount++;
             if (!withholdsAnswers) {
                 provers.handleQuestion(question, writer);
             }

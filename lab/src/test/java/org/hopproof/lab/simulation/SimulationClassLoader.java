@@ -2,8 +2,10 @@ package org.hopproof.lab.simulation;
 
 import java.io.IOException;
 import java.io.InputStream;
+import java.lang.reflect.Method;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.Map;
 import org.objectweb.asm.ClassReader;
 import org.objectweb.asm.ClassWriter;
@@ -39,10 +41,20 @@ public final class SimulationClassLoader extends ClassLoader {
     /** Runs a {@link FaultSimulation}. The classes in {@code classDirectory}, if it exists, replace the product's. */
     public static void recordHistory(long seed, boolean isSealing, Path classDirectory, Path outputDirectory)
             throws ReflectiveOperationException {
-        new SimulationClassLoader(classDirectory)
-                .loadClass(FaultSimulation.class.getName())
-                .getMethod("recordHistory", long.class, boolean.class, Path.class)
-                .invoke(null, seed, isSealing, outputDirectory);
+        invokeMethod(classDirectory, FaultSimulation.class, "recordHistory", seed, isSealing, outputDirectory);
+    }
+
+    /** Calls a public static method of a new copy of {@code simulation}. Its arguments and result must be of the JDK's classes. */
+    static Object invokeMethod(Path classDirectory, Class<?> simulation, String methodName, Object... arguments)
+            throws ReflectiveOperationException {
+        Method[] methods = new SimulationClassLoader(classDirectory)
+                .loadClass(simulation.getName())
+                .getMethods();
+        return Arrays.stream(methods)
+                .filter(method -> method.getName().equals(methodName))
+                .findFirst()
+                .orElseThrow()
+                .invoke(null, arguments);
     }
 
     @Override

@@ -1,0 +1,70 @@
+package org.hopproof.lab.cluster;
+
+import java.io.File;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.LongBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+
+/**
+ * When the hosts and relays of a lab were stalled, as each one's {@link StallMonitor} measured it. A test accepts what the
+ * design gives after a stall only with this evidence. {@code TimingTest} makes the same claims in virtual time.
+ */
+public record StallLog(Path directory) {
+    /** How long a test waits for evidence, which a process writes only when it runs again. */
+    public static final Duration TIMEOUT = Duration.ofSeconds(60);
+
+    /** In {@link System#nanoTime}, which the processes of one Linux machine share. */
+    public record Interval(long startNanos, long endNanos) {}
+
+    /** Makes each host and relay that starts with {@code options} write its stalls to {@code directory}. */
+    public static StallLog install(LabOptions options, Path directory) throws IOException {
+        Path classDirectory = directory.resolve("classes");
+        String creation = "new Transport(threadName, threadCount, interceptor, minInterval.toNanos())";
+        SourceMutation.compileClasses(
+                List.of(new SourceMutation(
+                        "net",
+                        "net/Transport",
+                        creation,
+                        StallMonitor.class.getName() + ".monitorTransport(" + creation + ")")),
+                classDirectory,
+                options.classPath);
+        options.classPath = classDirectory + File.pathSeparator + options.classPath;
+        options.jvmOptions = Stream.concat(
+                        options.jvmOptions.stream(),
+                        Stream.of("-D" + StallMonitor.DIRECTORY_PROPERTY + "=" + directory))
+                .toList();
+        return new StallLog(directory);
+    }
+
+    /** Returns the time within {@code interval} for which any live process that {@code filter} accepts was stalled. */
+    public long sumStallMillis(Lab lab, Predicate<ProcessStatus> filter, Interval interval) throws IOException {
+        List<Interval> stalls = new ArrayList<>();
+        for (ProcessStatus process : lab.getProcesses()) {
+            Path file = directory.resolve(String.valueOf(process.pid()));
+            if (filter.test(process) && Files.exists(file)) {
+                LongBuffer values = ByteBuffer.wrap(Files.readAllBytes(file)).asLongBuffer();
+                for (int offset = 0; offset < values.limit() && values.get(offset + 1) != 0; offset += 2) {
+                    stalls.add(new Interval(values.get(offset), values.get(offset + 1)));
+                }
+            }
+        }
+        stalls.sort(Comparator.comparingLong(Interval::startNanos));
+        long sumNanos = 0;
+        long countedUntilNanos = interval.startNanos;
+        for (Interval stall : stalls) {
+            long endNanos = Math.min(stall.endNanos, interval.endNanos);
+            sumNanos += Math.max(0, endNanos - Math.max(stall.startNanos, countedUntilNanos));
+            countedUntilNanos = Math.max(countedUntilNanos, endNanos);
+        }
+        return TimeUnit.NANOSECONDS.toMillis(sumNanos);
+    }
+}
