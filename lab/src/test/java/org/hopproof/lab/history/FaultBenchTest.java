@@ -79,6 +79,7 @@ class FaultBenchTest {
                     .filteredOn(span -> span.name().startsWith(spanName))
                     .singleElement()
                     .satisfies(span -> assertThat(span.misses().getOrDefault("unreachable", 0L))
+                            .as("%s", span)
                             .isGreaterThan(span.requiredCount() / 50));
         }
     }
