@@ -8,7 +8,6 @@ A model found it, testing 6701a469. The random fault test found the variant with
 - **Fix.** A host records the root whose customers it has merged. If the log is set back to before that root, the host stops answering until the commitment is repeated.
   Hosts adopt the latest lost commitment from each other's copies, the committer waits for those, and a standby takes over from one that is gone.
 - **Failed attempt.** Letting the standby take over after its usual wait. Both hosts served the mixed policy for those 10 s.
-- **Remains.** If the only host with the lost commitment returns after another has committed an epoch, its providers stay lost and its customers still apply.
-  If the other has only repeated the policy or changed customers, the lost commitment replaces that. So members still check their policies after a forced recovery.
+- **Remains.** [A host that returns late](bug-late-host-revives-lost-commitment.md).
 - **Cost.** 8 bytes for each network. A store write after an automatic epoch.
 - **Test.** `LostTakeoverTest`, `RandomHostFaultsTest`.

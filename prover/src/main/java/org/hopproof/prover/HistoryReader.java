@@ -9,6 +9,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import org.hopproof.core.BadInputException;
 import org.hopproof.log.client.LogClient;
+import org.hopproof.log.client.MissingBlockException;
 import org.hopproof.log.directory.Block;
 import org.hopproof.log.directory.HistoryReplay;
 import org.hopproof.log.directory.NetworkHistory;
@@ -23,6 +24,7 @@ import org.slf4j.LoggerFactory;
 final class HistoryReader {
     private static final Logger LOGGER = LoggerFactory.getLogger(HistoryReader.class);
     private static final long RETRY_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
+    private static final long MISSING_BLOCK_RETRY_DELAY_NANOS = TimeUnit.MINUTES.toNanos(1);
 
     private final LogClient client;
     private final Set<Integer> asns;
@@ -30,6 +32,7 @@ final class HistoryReader {
     private @Nullable HistoryReplay replay;
     private @Nullable CompletableFuture<List<Block>> response;
     private long failureNanos;
+    private boolean isBlockMissing;
     private String lastFailure = "";
 
     HistoryReader(LogClient client, Set<Integer> asns) {
@@ -44,18 +47,23 @@ final class HistoryReader {
         if (history != null && history.admissionRevision() == logged.getAdmissionRevision()) {
             return history;
         }
-        if (replay == null) {
+        if (replay == null && (!isBlockMissing || round.nowNanos() - failureNanos >= MISSING_BLOCK_RETRY_DELAY_NANOS)) {
             replay = new HistoryReplay(round.directory(), asns);
             requestBlocks(replay, round);
         }
         return null;
     }
 
+    /** Returns whether the last pass ended at a block that every replica lacks. */
+    boolean isBlockMissing() {
+        return isBlockMissing;
+    }
+
     boolean hasResponse() {
         return response != null && response.isDone();
     }
 
-    /** Applies the blocks that have arrived, and requests the next. Returns whether that has completed a pass. */
+    /** Applies the blocks that have arrived, and requests the next. Returns whether that has ended a pass. */
     boolean advanceReplay(Round round) {
         HistoryReplay running = replay;
         if (running == null) {
@@ -71,7 +79,11 @@ final class HistoryReader {
             running.applyBlocks(Objects.requireNonNull(response).join());
         } catch (CompletionException e) {
             recordFailure(Objects.requireNonNullElse(e.getCause(), e), round);
-            return false;
+            if (e.getCause() instanceof MissingBlockException) {
+                isBlockMissing = true;
+                replay = null;
+            }
+            return replay == null;
         } catch (BadInputException e) {
             replay = new HistoryReplay(round.directory(), asns);
             recordFailure(e, round);
@@ -84,6 +96,7 @@ final class HistoryReader {
         histories = running.collectHistories();
         replay = null;
         response = null;
+        isBlockMissing = false;
         lastFailure = "";
         return true;
     }
@@ -98,7 +111,7 @@ final class HistoryReader {
         failureNanos = round.nowNanos();
         if (!lastFailure.equals(failure.getMessage())) {
             lastFailure = String.valueOf(failure.getMessage());
-            LOGGER.warn("reading the log's history failed: {}; retrying", lastFailure);
+            LOGGER.warn("reading the log's history failed: {}", lastFailure);
         }
     }
 }

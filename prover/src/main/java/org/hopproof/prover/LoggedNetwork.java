@@ -10,6 +10,7 @@ import org.hopproof.log.directory.NetworkKeys;
 import org.hopproof.net.Fingerprint;
 import org.hopproof.prover.store.CustomerEdits;
 import org.hopproof.prover.store.InSyncSet;
+import org.hopproof.prover.store.LocalHistory;
 import org.hopproof.prover.store.NetworkSecrets;
 import org.hopproof.prover.store.StoredCommitment;
 import org.hopproof.prover.store.StoredNetwork;
@@ -20,6 +21,9 @@ import org.jspecify.annotations.Nullable;
  * directory must be at least as new as every stored network that it is given.
  */
 record LoggedNetwork(Directory directory, int index) {
+    /** The number of successive moves that one backup outlasts. */
+    private static final int MAX_MOVE_COUNT = 16;
+
     /** Returns null unless {@code asn} is a member. */
     static @Nullable LoggedNetwork find(Directory directory, int asn) {
         int index = directory.findIndex(asn);
@@ -203,6 +207,21 @@ record LoggedNetwork(Directory directory, int index) {
     }
 
     /**
+     * Gives the secrets of a backup the log's sequence number if only moves have raised it. For a host that is to move
+     * the network and that they do not list, so that it sends them to no former host and drops the list again.
+     */
+    StoredNetwork followMoves(StoredNetwork network) {
+        NetworkSecrets.Version version = network.secrets().version();
+        for (int count = 0; count < MAX_MOVE_COUNT && version.isOutdated(getSequence()); count++) {
+            version = version.createMoveSuccessor(0);
+            if (version.sequence() == getSequence()) {
+                return network.withSecrets(network.secrets().withVersion(version), null);
+            }
+        }
+        return network;
+    }
+
+    /**
      * Voids for good a change that was made under another fence. A forced recovery can lower the fence, after which a
      * takeover reaches it again, and can lose epochs, after which the latest row would pass for an acknowledged one.
      */
@@ -297,11 +316,21 @@ record LoggedNetwork(Directory directory, int index) {
         merged = isNewer(secrets, promoted)
                 ? merged.withSecrets(mergeHistory(secrets, merged.secrets()), null)
                 : merged.withSecrets(mergeHistory(merged.secrets(), secrets), merged.pendingSecrets());
+        if (Arrays.equals(merged.keys().getSigningKey(), remote.keys().getSigningKey())) {
+            merged = merged.withHistory(merged.history().mergeRetiredKeys(remote.history()));
+        }
+        if (isSuperseded(remote, local)) {
+            return merged;
+        }
         StoredCommitment current = findCurrentRow(remote);
+        if (current != null && isSuperseded(local, remote)) {
+            merged = replacePending(merged.withCommitments(List.of(current)), null, findPendingSecrets(merged))
+                    .withCustomerEdits(remote.customerEdits());
+        }
         if (current != null && !hasCurrentTree && findLostRow(merged) == null) {
             merged = replaceCurrent(merged, current);
         }
-        merged = mergeLostRow(merged, remote);
+        merged = mergeRoots(mergeLostRow(mergeRevokedRow(merged, remote), remote), remote);
         if (!isCommitter && hasPendingChange(remote) && !hasSamePending(merged, remote)) {
             merged = replacePending(merged, findPendingRow(remote), findPendingSecrets(remote));
         }
@@ -313,6 +342,76 @@ record LoggedNetwork(Directory directory, int index) {
                         local.isUpgraded() || remote.isUpgraded()
                                 ? merged.customerEdits().merge(remote.customerEdits())
                                 : merged.customerEdits().mergeLegacy(remote.customerEdits()));
+    }
+
+    /**
+     * Returns whether a forced recovery has lost the commitment of {@code copy}, and the network has gone on without it to
+     * the state of {@code other}. The customers of such a copy belong to other providers and peers, and must not be merged.
+     */
+    private boolean isSuperseded(StoredNetwork copy, StoredNetwork other) {
+        StoredCommitment row = findPromotedRow(copy);
+        StoredCommitment current = findCurrentRow(other);
+        StoredCommitment otherRow = findPromotedRow(other);
+        if (row == null
+                || current == null
+                || (otherRow != null && otherRow.epoch() > getLastEpoch())
+                || !copy.isUpgraded()
+                || !other.isUpgraded()
+                || row.policy().hasSameCommittedLists(current.policy())) {
+            return false;
+        }
+        if (row.epoch() > getLastEpoch() && (findCurrentRow(copy) != null || findLostRow(copy) != null)) {
+            // The log holds a predecessor of the commitment, which is repeated unless a change has followed the
+            // recovery.
+            StoredCommitment pending = findPendingRow(other);
+            return !copy.customerEdits().includes(other.customerEdits())
+                    || (pending != null
+                            && !copy.customerEdits().includes(pending.metadata().customerEdits()));
+        }
+        // A commitment includes the edits of all its predecessors.
+        return findCurrentRow(copy) == null
+                && !current.metadata().customerEdits().includes(row.metadata().customerEdits());
+    }
+
+    /** Returns the latest commitment whose customer edits {@code network} has put into effect. */
+    private static @Nullable StoredCommitment findPromotedRow(StoredNetwork network) {
+        return network.commitments().stream()
+                .filter(row -> network.history().isLoggedRoot(row.root()))
+                .findFirst()
+                .orElse(null);
+    }
+
+    /** Adopts the last commitment before a revocation, whose choices the next commitment inherits. */
+    private StoredNetwork mergeRevokedRow(StoredNetwork local, StoredNetwork remote) {
+        StoredCommitment row = findNewestLoggedRow(remote);
+        return getRoot().length == 0
+                        && row != null
+                        && row.epoch() == getLastEpoch()
+                        && local.commitments().stream().allMatch(own -> own.epoch() < row.epoch())
+                ? replaceCurrent(local, row)
+                : local;
+    }
+
+    /**
+     * Adds the roots that precede the latest commitment of {@code local}, if {@code remote} has that commitment too. Any
+     * other copy may have roots from after a forced recovery, which would make that commitment pass for their successor.
+     */
+    private static StoredNetwork mergeRoots(StoredNetwork local, StoredNetwork remote) {
+        List<StoredCommitment> rows = local.commitments();
+        if (rows.isEmpty()) {
+            return local;
+        }
+        StoredCommitment last = rows.get(rows.size() - 1);
+        if (remote.commitments().stream().noneMatch(row -> Arrays.equals(row.root(), last.root()))) {
+            return local;
+        }
+        LocalHistory predecessors = remote.history();
+        for (StoredCommitment row : remote.commitments()) {
+            if (row.epoch() < last.epoch() && rows.stream().noneMatch(own -> Arrays.equals(own.root(), row.root()))) {
+                predecessors = predecessors.withRoot(row.root());
+            }
+        }
+        return local.withHistory(local.history().mergeRoots(predecessors));
     }
 
     /** Adopts the lost commitment of {@code remote} if that follows all of {@code local}, since its customers are merged. */

@@ -145,7 +145,7 @@ final class NetworkState {
     void buildTrees(Round round) {
         LoggedNetwork logged = LoggedNetwork.find(round.directory(), prover.getAsn());
         if (logged != null) {
-            promoteChanges(logged);
+            promoteChanges(logged, round);
             StoredCommitment derived = trees.deriveCurrent(planner, logged, round);
             if (derived != null) {
                 StoredNetwork network = prover.getNetwork();
@@ -188,18 +188,21 @@ final class NetworkState {
                 sender);
     }
 
-    private void promoteChanges(LoggedNetwork logged) {
-        StoredNetwork promoted = logged.recordMissedSequence(
-                        logged.promoteCustomers(logged.promoteSecrets(logged.voidFencedChange(prover.getNetwork()))))
-                .withUpgraded(prover.areHostsUpgraded());
+    private void promoteChanges(LoggedNetwork logged, Round round) {
+        StoredNetwork network = logged.promoteSecrets(logged.voidFencedChange(prover.getNetwork()));
+        if (isMoveRequested && network.secrets().findHostPosition(round.host()) < 0) {
+            network = logged.followMoves(network);
+        }
+        StoredNetwork promoted =
+                logged.recordMissedSequence(logged.promoteCustomers(network)).withUpgraded(prover.areHostsUpgraded());
         if (!promoted.equals(prover.getNetwork())) {
             prover.setNetwork(promoted);
             isUnsaved = true;
         }
     }
 
-    private void applyRevocation(RevokedNetwork revoked) {
-        StoredNetwork updated = revoked.applySequence(prover.getNetwork());
+    private void applyRevocation(RevokedNetwork revoked, LoggedNetwork logged) {
+        StoredNetwork updated = revoked.applySequence(prover.getNetwork(), logged);
         if (!updated.equals(prover.getNetwork())) {
             prover.setNetwork(updated);
             prover.copyToPartners();
@@ -223,8 +226,8 @@ final class NetworkState {
             prover.publish(ProverStatus.of(State.STARTING, 0), null, List.of());
             return Step.WAIT;
         }
-        applyRevocation(revoked);
-        promoteChanges(logged);
+        applyRevocation(revoked, logged);
+        promoteChanges(logged, round);
         storeRequests.pollHistory(historyReader, logged, round);
         lateAppend.observeLog(logged);
         isUnsaved |= inSyncTracker.updateSet(logged, round, isMoveRequested);
@@ -235,7 +238,8 @@ final class NetworkState {
         prover.applyLog(logged.findCommitter(), isOutdated);
         if (isOutdated && (keys == null || storeRequests.findNext(logged) == null)) {
             boolean mayBind = logged.findCommitter() == null && !revoked.excludesHost(network.secrets(), round.host());
-            return stopAnswering(describeOutdated(keys != null, isHosted || mayBind || isMoveRequested));
+            return stopAnswering(
+                    revoked.describeOutdated(describeOutdated(keys != null, isHosted || mayBind || isMoveRequested)));
         }
         if (keys == null && logged.findRetiredKeys(network) != null) {
             prover.publish(ProverStatus.of(State.STARTING, 0), null, List.of());
@@ -517,7 +521,12 @@ final class NetworkState {
                 prepareConfirmed(prover.getNetwork().inSyncSet().pendingEdits(), logged.getLastEpoch(), null);
             case APPLY_QUEUED_REQUEST -> prepareSecrets(storeRequests.applyNext(logged), logged, null);
             // The new sequence number keeps a former host of version 0.3.0 from binding itself again.
-            case DROP_HOSTS -> prepareSecrets(secrets.withHosts(List.of()), logged, null);
+            case DROP_HOSTS ->
+                prepareVersioned(
+                        secrets.withHosts(List.of())
+                                .withVersion(secrets.version().createMoveSuccessor(logged.getSequence())),
+                        logged,
+                        null);
             case FINISH_ROTATION ->
                 prepareSecrets(secrets.withKeys(Objects.requireNonNull(secrets.nextKeys()), null), logged, null);
             default -> null;
@@ -726,13 +735,12 @@ final class NetworkState {
     }
 
     private Change prepareSecrets(NetworkSecrets secrets, LoggedNetwork logged, @Nullable ChangeRequest request) {
-        NetworkSecrets.Version version = storeRequests.createVersion(secrets, logged);
+        return prepareVersioned(secrets.withVersion(storeRequests.createVersion(secrets, logged)), logged, request);
+    }
+
+    private Change prepareVersioned(NetworkSecrets secrets, LoggedNetwork logged, @Nullable ChangeRequest request) {
         return new Change(
-                this,
-                logged.replacePending(prover.getNetwork(), null, secrets.withVersion(version)),
-                logged.getLastEpoch(),
-                null,
-                request);
+                this, logged.replacePending(prover.getNetwork(), null, secrets), logged.getLastEpoch(), null, request);
     }
 
     /** Applies a change that is now on disk. A new tree is answerable before its root is appended. */

@@ -137,7 +137,7 @@ final class NetworkTrees {
             prover.publish(ProverStatus.of(describeMissingTree(logged), 0), null, epochs.getAll());
             return;
         }
-        applyCustomerEdits(current);
+        applyCustomerEdits(current, logged);
         if (epochs.getPending() == null && !current.policy().equals(budgetPolicy)) {
             budgetPolicy = current.policy();
             prover.getBudget().setPolicy(budgetPolicy);
@@ -145,10 +145,12 @@ final class NetworkTrees {
         prover.publish(ProverStatus.of(State.READY, current.getEpoch()), current, epochs.getAll());
     }
 
-    private void applyCustomerEdits(CommittedPolicy current) {
+    private void applyCustomerEdits(CommittedPolicy current, LoggedNetwork logged) {
         CustomerEdits edits = prover.getNetwork().customerEdits();
         if (current != editedTree || !edits.equals(appliedEdits)) {
-            Policy policy = edits.applyTo(current.policy());
+            // The tree may have edits that the store has dropped with a lost commitment.
+            StoredCommitment row = logged.findCurrentRow(prover.getNetwork());
+            Policy policy = edits.applyTo(row == null ? current.policy() : row.policy());
             if (!policy.equals(current.policy())) {
                 prover.getBudget().setPolicy(policy);
                 current.replaceCustomers(policy);

@@ -60,7 +60,12 @@ final class StoreRequests {
     void pollHistory(HistoryReader reader, LoggedNetwork logged, Round round) {
         if (queue.stream().anyMatch(this::needsHistory)) {
             NetworkHistory history = reader.pollHistory(logged, round);
-            loggedSequences = history == null ? null : history.sequences();
+            if (history != null) {
+                loggedSequences = history.sequences();
+            } else if (reader.isBlockMissing()) {
+                // The request ids in the secrets must then show the earlier changes.
+                loggedSequences = Set.of(logged.getSequence());
+            }
         }
         publishCredentials();
     }

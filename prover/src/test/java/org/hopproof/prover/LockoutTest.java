@@ -7,13 +7,14 @@ import static org.hopproof.prover.ProverFixture.withProviders;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.hopproof.log.directory.Commands;
 import org.hopproof.log.directory.Directory;
+import org.hopproof.log.directory.NetworkKeys;
 import org.hopproof.net.Fingerprint;
 import org.hopproof.net.Identity;
-import org.hopproof.net.KnownIssue;
 import org.hopproof.prover.ProverFixture.TestHost;
 import org.hopproof.prover.budget.HostCheckpoint;
 import org.hopproof.prover.store.SecretsRequest;
@@ -37,9 +38,7 @@ class LockoutTest extends StandbyTestBase {
         assertThat(second.getProver(1).setPolicy(withProviders(1, 3)).join()).isEqualTo(2);
     }
 
-    /** Hosts do not merge the roots that they remember. */
     @Test
-    @KnownIssue
     void hostRepeatsItsPolicyIfTheLogIsSetBackToARootThatItMissed() throws IOException {
         second.stop();
         first.getProver(1).setPolicy(withProviders(1, 3)).join();
@@ -102,5 +101,32 @@ class LockoutTest extends StandbyTestBase {
                         .ledgerCheckpoint())
                 .as("the ledger checkpoint, which must not be the removed host's")
                 .isLessThan(checkpoint);
+    }
+
+    @Test
+    void hostRepeatsARotationIfTheLogIsSetBackToKeysThatItMissed() throws IOException {
+        second.stop();
+        rotateKeys();
+        Directory recovered = fixture.log.getDirectory();
+        NetworkKeys keys = rotateKeys();
+        second.start();
+        waitUntilReplicated();
+        first.stop();
+        second.stop();
+        fixture.log.rollBack(recovered);
+        second.start();
+
+        assertThat(fixture.log.getDirectory().isCurrentKey(1, keys.getSigningKey()))
+                .isTrue();
+    }
+
+    private NetworkKeys rotateKeys() throws IOException {
+        NetworkKeys keys = NetworkKeys.generate();
+        submitRequest(first, SecretsRequest.rotateKeys(keys));
+        waitUntil(() -> {
+            fixture.advanceClock(Duration.ofMillis(200));
+            return Arrays.equals(first.getProver(1).getNetwork().keys().toBytes(), keys.toBytes());
+        });
+        return keys;
     }
 }

@@ -6,15 +6,17 @@ import static org.hopproof.prover.ProverFixture.NONE;
 import static org.hopproof.prover.ProverFixture.asns;
 
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.hopproof.core.policy.Policy;
 import org.hopproof.log.directory.Directory;
 import org.hopproof.net.FileTrees;
-import org.hopproof.net.KnownIssue;
 import org.hopproof.prover.ProverFixture.TestHost;
 import org.hopproof.prover.replication.MoveFile;
+import org.hopproof.prover.store.Access;
 import org.hopproof.prover.store.NodeStore;
+import org.hopproof.prover.store.SecretsRequest;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -61,7 +63,6 @@ class MoveDataLossTest extends StandbyTestBase {
     }
 
     @Test
-    @KnownIssue
     void moveDoesNotOutdateItsBackup() throws IOException {
         byte[] backup = moved.readStoreFile();
         moved.start();
@@ -71,6 +72,38 @@ class MoveDataLossTest extends StandbyTestBase {
 
         assertThat(moved.getProver(1).authenticate(fixture.networks.get(1).operatorCredential()))
                 .isNotNull();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void backupMovesAgainUnlessItsSecretsHaveChanged(boolean isCredentialReplaced) throws IOException {
+        Path backup = copyDisk(second);
+        waitUntilReplicated();
+        moved.start();
+        waitUntilMoved(withCustomers());
+        waitUntil(() -> moved.getProver(1).getHosts().isEmpty());
+        if (isCredentialReplaced) {
+            submitRequest(moved, SecretsRequest.replaceCredential(Access.OPERATOR, "current"));
+        }
+        for (int count = 0; count < 2; count++) {
+            moved.stop();
+            moved = fixture.createHost();
+            FileTrees.copySecret(backup, moved.dataDirectory);
+            try (NodeStore store = NodeStore.open(moved.dataDirectory)) {
+                MoveFile.saveKey(moved.dataDirectory, second.replication.identity(), store.loadNetworks());
+                store.setMoveRequested(List.of(1), true);
+            }
+            moved.start();
+            Access access =
+                    moved.getProver(1).authenticate(fixture.networks.get(1).operatorCredential());
+            assertThat(access).isEqualTo(isCredentialReplaced ? null : Access.OPERATOR);
+            if (!isCredentialReplaced) {
+                moved.getProver(1).setPolicy(withCustomers(7)).join();
+                waitUntilMoved(withCustomers(7));
+                waitUntil(() -> moved.getProver(1).getHosts().isEmpty());
+            }
+            assertThat(getLogged().isOutdated(first.getProver(1).getNetwork())).isTrue();
+        }
     }
 
     @ParameterizedTest

@@ -11,6 +11,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.hopproof.log.client.MissingBlockException;
 import org.hopproof.log.directory.Admission;
 import org.hopproof.log.directory.Commands;
 import org.hopproof.log.directory.NetworkKeys;
@@ -281,5 +282,67 @@ class ReadmissionTest extends StandbyTestBase {
         assertThat(first.getProver(1).getCurrent().getMetadata().isSealingEnabled())
                 .isTrue();
         waitUntil(() -> second.getProver(1).getStatus().epoch() == 3);
+    }
+
+    private void admitAgainWithoutHistory() throws IOException {
+        for (TestHost host : List.of(first, second)) {
+            host.stop();
+            host.blockReader = height -> CompletableFuture.failedFuture(new MissingBlockException(height));
+        }
+        admitAgain();
+    }
+
+    @Test
+    void revocationOfAllAccessRecoversANetworkWithoutTheHistory() throws IOException {
+        submitRequest(first, SecretsRequest.replaceCredential(Access.OPERATOR, "replaced"));
+        waitUntilReplicated();
+        first.stop();
+        for (String credential : List.of("second", "third", "fourth")) {
+            submitRequest(second, SecretsRequest.replaceCredential(Access.OPERATOR, credential));
+        }
+        admitAgainWithoutHistory();
+        first.startAsync();
+        first.waitForState(1, State.SECRETS_OUTDATED);
+        assertThat(first.getProver(1).getStatus().operatorAction()).contains("history", "rotate all");
+        assertThat(first.getProver(1).authenticate("replaced")).isNull();
+
+        submitRequest(first, SecretsRequest.revokeAll("router", "operator"));
+        assertThat(first.getProver(1).setPolicy(withProviders(1, 3)).join()).isEqualTo(2);
+        second.start();
+        second.waitForState(1, State.MOVED);
+        assertThat(second.getProver(1).authenticate("fourth")).isNull();
+        assertThat(first.getProver(1).authenticate("operator")).isEqualTo(Access.OPERATOR);
+    }
+
+    @Test
+    void repairOfTheHistoryConfirmsTheSecrets() throws IOException {
+        admitAgainWithoutHistory();
+        first.startAsync();
+        first.waitForState(1, State.SECRETS_OUTDATED);
+        try (NodeStore store = NodeStore.open(first.dataDirectory)) {
+            waitUntil(() -> store.loadNetwork(1).history().missedSequence() > 0);
+        }
+        first.stop();
+        first.blockReader = fixture.log::readBlocks;
+        first.start();
+
+        assertThat(first.getProver(1).setPolicy(withProviders(1, 3)).join()).isEqualTo(2);
+    }
+
+    @Test
+    void hostThatMissedTheLastEpochKeepsTheChoiceOfSealing() throws IOException {
+        second.stop();
+        first.getProver(1).setSealing(true).join();
+        first.getProver(1).setPolicy(withProviders(1, 4)).join();
+        first.stop();
+        admitAgain();
+        first.start();
+        second.start();
+        waitUntil(() -> first.getProver(1).getHosts().stream().allMatch(NetworkHost::isReachable)
+                && first.getProver(1).hasAllCopies());
+        second.getProver(1).setPolicy(withProviders(1, 3)).join();
+
+        assertThat(second.getProver(1).getCurrent().getMetadata().isSealingEnabled())
+                .isTrue();
     }
 }

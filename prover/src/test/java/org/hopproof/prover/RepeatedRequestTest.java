@@ -6,6 +6,8 @@ import static org.hopproof.net.Polling.waitUntil;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.hopproof.log.client.MissingBlockException;
 import org.hopproof.log.directory.Binary;
 import org.hopproof.net.FileTrees;
 import org.hopproof.prover.store.Access;
@@ -70,5 +72,26 @@ class RepeatedRequestTest extends StandbyTestBase {
         try (NodeStore store = NodeStore.open(first.dataDirectory)) {
             waitUntil(() -> !store.hasRequest(queued));
         }
+    }
+
+    @Test
+    void requestThatWasQueuedOnAStoppedHostRunsWithoutTheHistory() throws IOException {
+        first.stop();
+        first.blockReader = height -> CompletableFuture.failedFuture(new MissingBlockException(height));
+        SecretsRequest.Queued queued;
+        try (NodeStore store = NodeStore.open(first.dataDirectory)) {
+            queued = store.addRequest(1, SecretsRequest.replaceCredential(Access.ROUTER, "replaced"));
+        }
+        Path oldDisk = Path.of(first.dataDirectory + "-copy");
+        FileTrees.copySecret(first.dataDirectory, oldDisk);
+        first.start();
+        waitUntilDeleted(queued);
+        assertThat(first.getProver(1).authenticate("replaced")).isEqualTo(Access.ROUTER);
+
+        submitRequest(first, SecretsRequest.replaceCredential(Access.ROUTER, "current"));
+        waitUntil(() -> second.getProver(1).authenticate("current") == Access.ROUTER);
+        restartOn(first, oldDisk);
+        waitUntilDeleted(queued);
+        assertThat(first.getProver(1).authenticate("replaced")).isNull();
     }
 }

@@ -29,7 +29,10 @@ public interface LogClient extends AutoCloseable {
      */
     CompletableFuture<Directory> sync(Directory known);
 
-    /** Returns some of the blocks from {@code height} on, with their signatures. Fails if no replica has that block. */
+    /**
+     * Returns some of the blocks from {@code height} on, with their signatures. Fails with a {@link
+     * MissingBlockException} only if every replica replies that it lacks that block.
+     */
     CompletableFuture<List<Block>> readBlocks(long height);
 
     /** Replaces the keys with which an unbound host asks for access. An ASN has several during a key rotation. */

@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -242,6 +243,7 @@ public final class RemoteLogClient implements LogClient {
         private final byte[] payload;
         private final Function<ByteBuf, T> reader;
         private final long startNanos = System.nanoTime();
+        private final Set<HostRecord> replicasWithoutBlock = new HashSet<>();
         private @Nullable HostRecord server;
         private int failureCount;
         private int denialCount;
@@ -273,6 +275,9 @@ public final class RemoteLogClient implements LogClient {
 
         private void handleFailure(int cursor, RpcException failure) {
             failureCount++;
+            if (failure.isMissingBlock()) {
+                replicasWithoutBlock.add(Objects.requireNonNull(server));
+            }
             if (failure.getCode() == RpcException.Code.UNAVAILABLE && cursor == replicaCursor) {
                 selectNextReplica();
             } else if (failure.getCode() == RpcException.Code.DENIED) {
@@ -287,7 +292,10 @@ public final class RemoteLogClient implements LogClient {
             } else if (eventLoop.isShuttingDown()
                     || (isEachReplicaTried
                             && System.nanoTime() - startNanos > TimeUnit.MILLISECONDS.toNanos(timeoutMillis))) {
-                result.completeExceptionally(new IOException("the log is unavailable; " + failure.getMessage()));
+                result.completeExceptionally(
+                        replicasWithoutBlock.containsAll(knownReplicas.getReplicas())
+                                ? new MissingBlockException(Binary.decode(payload, ByteBuf::readLong))
+                                : new IOException("the log is unavailable; " + failure.getMessage()));
             } else {
                 long delayMillis = isEachReplicaTried ? Math.min(MAX_RETRY_DELAY_MILLIS, 10L * failureCount) : 0;
                 eventLoop.schedule(this::sendAttempt, delayMillis, TimeUnit.MILLISECONDS);

@@ -117,7 +117,7 @@ final class ReplicaSession implements RpcServer.Session {
         try {
             List<Block> blocks = replica.history.readBlocks(height);
             if (blocks.isEmpty()) {
-                throw RpcException.createUnavailable("its history has no block " + height);
+                throw RpcException.createMissingBlock(height);
             }
             return blocks;
         } catch (IOException e) {

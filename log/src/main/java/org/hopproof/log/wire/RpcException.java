@@ -23,6 +23,9 @@ public final class RpcException extends IOException {
         MALFORMED
     }
 
+    /** Part of the protocol: replicas of all versions report a missing block by this text alone. */
+    private static final String MISSING_BLOCK_MESSAGE = "its history has no block ";
+
     private final Code code;
 
     public RpcException(Code code, String message) {
@@ -32,6 +35,14 @@ public final class RpcException extends IOException {
 
     public static RpcException createUnavailable(String message) {
         return new RpcException(Code.UNAVAILABLE, message);
+    }
+
+    public static RpcException createMissingBlock(long height) {
+        return createUnavailable(MISSING_BLOCK_MESSAGE + height);
+    }
+
+    public boolean isMissingBlock() {
+        return String.valueOf(getMessage()).contains(MISSING_BLOCK_MESSAGE);
     }
 
     /** Classifies the failure of a future. */

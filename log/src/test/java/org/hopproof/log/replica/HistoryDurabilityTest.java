@@ -1,6 +1,7 @@
 package org.hopproof.log.replica;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.netty.buffer.ByteBuf;
 import java.io.IOException;
@@ -8,6 +9,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import org.hopproof.log.client.MissingBlockException;
 import org.hopproof.log.directory.Binary;
 import org.hopproof.log.storage.HistoryFile;
 import org.hopproof.log.storage.RaftFile;
@@ -110,6 +112,17 @@ class HistoryDurabilityTest {
             group.listAsns(46, 90);
             group.healLinks();
             assertThat(group.readFrom(2).getSize()).isEqualTo(90);
+        }
+    }
+
+    @Test
+    void blockIsMissingOnlyIfEveryReplicaLacksIt() throws Exception {
+        try (TestGroup group = new TestGroup(root, 3)) {
+            group.listAsns(1, 3);
+            assertThatThrownBy(group.getOperator().readBlocks(100)::join)
+                    .hasCauseInstanceOf(MissingBlockException.class);
+            group.stop(2);
+            assertThatThrownBy(group.getOperator().readBlocks(100)::join).hasCauseExactlyInstanceOf(IOException.class);
         }
     }
 }

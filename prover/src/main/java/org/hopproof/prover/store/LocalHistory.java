@@ -11,13 +11,13 @@ import org.hopproof.log.directory.NetworkKeys;
 
 /**
  * What one host remembers of a network's earlier states, so that it recognizes one to which a revocation or a forced
- * recovery has set the log back. Hosts do not merge it. Immutable.
+ * recovery has set the log back. Hosts merge only the roots and keys. Immutable.
  *
  * @param missedSequence the highest security sequence number that the host has seen in the log while its secrets were
  *     outdated, or 0 if they are current
  * @param loggedRootPrefix the first bytes of the latest root whose customer edits the host has put into effect, or 0
- * @param rootPrefixes the first bytes of each root that the store no longer holds, oldest first
- * @param retiredKeys the keys that rotations have replaced, oldest first. They only sign: their agreement secrets are zeros
+ * @param rootPrefixes the first bytes of each root that the store no longer holds, or has missed
+ * @param retiredKeys the keys that rotations have replaced. They only sign: their agreement secrets are zeros
  */
 public record LocalHistory(
         long missedSequence, long loggedRootPrefix, long[] rootPrefixes, List<NetworkKeys> retiredKeys) {
@@ -44,6 +44,31 @@ public record LocalHistory(
         long[] prefixes = Arrays.copyOf(rootPrefixes, rootPrefixes.length + 1);
         prefixes[rootPrefixes.length] = getPrefix(root);
         return new LocalHistory(missedSequence, loggedRootPrefix, prefixes, retiredKeys);
+    }
+
+    /** Adds the roots of {@code other}. Returns this object if it has them all. */
+    public LocalHistory mergeRoots(LocalHistory other) {
+        if (Arrays.equals(rootPrefixes, other.rootPrefixes)) {
+            return this;
+        }
+        long[] prefixes = LongStream.concat(LongStream.of(rootPrefixes), LongStream.of(other.rootPrefixes))
+                .distinct()
+                .toArray();
+        return Arrays.equals(prefixes, rootPrefixes)
+                ? this
+                : new LocalHistory(missedSequence, loggedRootPrefix, prefixes, retiredKeys);
+    }
+
+    /** Adds the retired keys of {@code other}. Returns this object if it has them all. */
+    public LocalHistory mergeRetiredKeys(LocalHistory other) {
+        LocalHistory merged = this;
+        for (NetworkKeys keys : other.retiredKeys) {
+            if (merged.retiredKeys.stream()
+                    .noneMatch(own -> Arrays.equals(own.getSigningKey(), keys.getSigningKey()))) {
+                merged = merged.withRetiredKeys(keys);
+            }
+        }
+        return merged;
     }
 
     LocalHistory withMissedSequence(long sequence) {

@@ -64,6 +64,11 @@ public record NetworkSecrets(
             return new Version(computeSequence(count, changeId), requestMillis, requestIds);
         }
 
+        /** Like {@link #createSuccessor(long)}, for a move that only empties the hosts. A copy of this version can derive it. */
+        public Version createMoveSuccessor(long otherSequence) {
+            return createSuccessor(otherSequence, sequence);
+        }
+
         /** Returns whether the change with {@code changeId} created {@code loggedSequence}. */
         public static boolean isCreatedBy(long loggedSequence, long changeId) {
             return loggedSequence == computeSequence(getCount(loggedSequence), changeId);
