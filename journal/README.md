@@ -189,10 +189,12 @@ the [manual](../docs/README.md) describes the present.
 - [inherited-prefix](bug-inherited-prefix.md): A route in the output of Junos or BIRD could be reported under the previous route's prefix.
 - [internal-alias-ignored](bug-internal-alias-ignored.md): In FRR a leak removed a valid IPv4 route from an IPv6 iBGP session, despite its alias.
 - [interrupted-replacement](bug-interrupted-replacement.md): A replacement never completed if the leader changed while only the new replica had the entry that adds it.
+- [key-rotation-exempts-other-peerings](bug-key-rotation-exempts-other-peerings.md): The promise checker excused an unproven peering on any path through a network that was rotating its keys.
 - [key-rotation-takes-back-departed-network](bug-key-rotation-takes-back-departed-network.md): Rotating a host's key took back a network that had moved away.
 - [lagging-follower](bug-lagging-follower.md): A lagging follower stopped the log for one round trip for each entry that it lacked.
 - [late-append-after-old-disk](bug-late-append-after-old-disk.md): An append from before a restart on an old disk replaced a later acknowledged policy.
 - [late-first-charge](bug-late-first-charge.md): The collusion benchmark counted a subject's late first charge as a second one.
+- [late-host-revives-lost-commitment](bug-late-host-revives-lost-commitment.md): After a forced recovery, a host that returned late applied half of a lost change, or replaced a later one.
 - [late-miss-uses-up-retry](bug-late-miss-uses-up-retry.md): A watched route never got a live answer if its lookups took over 925 ms to miss.
 - [late-prover-narrows-admission](bug-late-prover-narrows-admission.md): One late prover could narrow the admission window for all provers of an event loop.
 - [late-retraction](bug-late-retraction.md): In a large table with a stopped node on the paths, an outdated `leak_proven` lasted 38 s.
@@ -208,10 +210,11 @@ the [manual](../docs/README.md) describes the present.
 - [mass-expiry-before-23-seconds](bug-mass-expiry-before-23-seconds.md): When the refresh of many paths failed at once, all their verdicts turned `unknown` well before 23 s.
 - [matching-med-aggregate](bug-matching-med-aggregate.md): In FRR one rejection withdrew an aggregate with `matching-MED-only`.
 - [missed-replacement](bug-missed-replacement.md): A replica that was down during `log replace` denied the new replicas.
+- [missing-history-blocks-network](bug-missing-history-blocks-network.md): On a log that had lost a block, a readmitted network never started, and a queued request never ran.
 - [move-after-customer-changes](bug-move-after-customer-changes.md): A `move` ended in `commitment_lost` after two changes of customers at the other host.
 - [move-drops-old-standby-settings](bug-move-drops-old-standby-settings.md): A `move` silently dropped the enforcement settings that a standby of 0.3.0 had acknowledged.
 - [move-evicts-current-hosts](bug-move-evicts-current-hosts.md): `move` from an outdated backup stopped the only hosts that had the commitment.
-- [move-outdates-backup](bug-move-outdates-backup.md): A `move` of a network with standbys outdates the backup that it was made from.
+- [move-outdates-backup](bug-move-outdates-backup.md): A `move` of a network with standbys outdated the backup that it was made from.
 - [move-refills-budget](bug-move-refills-budget.md): After a `move`, an old backup refilled the privacy budget.
 - [network-backup-lacks-ledger](bug-network-backup-lacks-ledger.md): A backup of one network had no ledger.
 - [network-move-revives-enforcement](bug-network-move-revives-enforcement.md): Moving one network to a running member's host with an old backup turned `report-only` back into `enforce`.
@@ -297,6 +300,7 @@ the [manual](../docs/README.md) describes the present.
 - [serving-while-behind](bug-serving-while-behind.md): A host kept serving a network that was behind its other hosts, so that network's routers got `no_commitment` and did not fail over.
 - [shared-cluster-id](bug-shared-cluster-id.md): FRR routers with one cluster id cannot both use the valid route of a prefix with a leak (open).
 - [shared-failure-time](bug-shared-failure-time.md): After one failed question, the healthy neighbor of a stopped node was never asked again, and a provable leak was accepted.
+- [short-partition-stops-enforcement](bug-short-partition-stops-enforcement.md): A partition of a few seconds stopped enforcement, and the API returned a mode that nobody had set.
 - [slow-detour-hides-direct-link](bug-slow-detour-hides-direct-link.md): A slow link between two relays made every live question time out, although a direct link of 50 ms worked.
 - [slow-link-between-relays](bug-slow-link-between-relays.md): A slow link between two relays made live questions time out, for 25 s or without end, although other routes were fast.
 - [slow-link-hides-fast-route](bug-slow-link-hides-fast-route.md): Two slow links made every live question time out, although a route without delay existed.
@@ -318,7 +322,7 @@ the [manual](../docs/README.md) describes the present.
 - [tab-before-weight](bug-tab-before-weight.md): A tab before a table's weight made the weight the path's first AS.
 - [takeover-voids-acknowledged-customer](bug-takeover-voids-acknowledged-customer.md): A concurrent change at a standby deleted an acknowledged customer.
 - [test-port-races](bug-test-port-races.md): Five test classes bound a port that they had probed and released, so another socket could take it.
-- [tests-fail-on-stalls](bug-tests-fail-on-stalls.md): A stalled process fails `BenchTest` and `StandbyLabTest` without a product bug (open).
+- [tests-fail-on-stalls](bug-tests-fail-on-stalls.md): A stalled process failed `SealedAnswersTest`, `BenchTest` and `StandbyLabTest` without a product bug.
 - [third-host-refills-share](bug-third-host-refills-share.md): Adding a third host refilled one charge.
 - [token-export-wrong-neighbors](bug-token-export-wrong-neighbors.md): `tokens export` replaced the routers' file with no tokens, or with those of a change that had failed.
 - [token-rotation-waits-twice](bug-token-rotation-waits-twice.md): With a standby whose disk hung, a sealing network's token rotation failed and still applied.

@@ -15,3 +15,20 @@ Each lab had 40,000 networks, cold verifiers, sealed answers and link tokens, an
 
 The median CPU time rose by 7%, and the tail by about 100 ms. The fixes were measured only together, so the one that causes the tail is not known.
 The log's figures did not change beyond their spread. A host's own work for a policy change was not measured.
+
+## With the in-sync set
+
+Release 0.3.0 against 8869f64b, by the same method, with `./hopproof bench failover --variant kill-host` as the second scenario: 40,000 networks with one standby each, at 300,000 updates/s.
+Every run decided 100% in 200 ms, and no verdict was wrong.
+
+| Scenario | Figure | 0.3.0 | 8869f64b |
+|---|---|---|---|
+| `mass-reset` | p99.9, ms | 20.6, 13.6, 15.0 | **113.7, 140.3, 114.7** |
+| | CPU for each update, µs | 39.4, 38.1, 37.9 | 41.5, 40.9, 41.0 |
+| `failover` | p99.9 of the lost host's routers, ms | 60.7, 63.7, 73.7 | 74.2, 73.2, 76.8 |
+| | p99.9 of the other routers, ms | 16.6, 16.3, 17.9 | **76.3, 97.3, 64.8** |
+| | CPU for each update, µs | 35.9, 38.0, 41.2 | **53.6, 53.7, 49.3** |
+| | CPU of the log's replicas, s | 0.8, 0.8, 1.1 | **7.8, 9.3, 6.9** |
+| | The lab's start, s | 78, 76, 77 | 99, 95, 96 |
+
+The log's extra work in a failover fits the [exclusions](in-sync-set.md) of the lost host, four commands for each network. No run isolates that change.
