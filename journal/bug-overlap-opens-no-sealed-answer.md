@@ -1,14 +1,13 @@
-# During the overlap of a token rotation, the previous tokens opened no sealed answer
+# During the overlap of a token rotation, the previous tokens open no sealed answer
 
-A model found it, testing 72a28ff1.
+A model found it, testing 72a28ff1. **It is open.**
 
-- **Symptom.** After `tokens rotate`, with the node down, routes that still had the previous tokens were `unknown`.
-- **Cause.** The bundle was sealed under the new key only.
-- **Fix.** A commitment that is made during an overlap is due for replacement by its end, and its bundle repeats each answer under the previous key.
-  From then on it counts as revoked, so a standby replaces it if the committer is down. Former neighbors stay, because a missing entry would show a token's holder that the link has ended.
-- **Two bundles of one root.** Their difference could show neighbors, and 0.3.0 builds only the plain one. So the larger bundle is the plain one, padding included, plus a half of equal size.
-  That needs no stored field and no check of versions, and the size falls back after the overlap.
+- **Symptom.** After `tokens rotate`, with all of the network's hosts down, routes that still have the previous tokens are `unknown`. Loading the new tokens into the routers ends that.
+- **Cause.** The bundle is sealed under the new key only.
+- **Failed attempt (300b1649, undone).** During an overlap the bundle repeated each answer under the previous key, and the overlap's end committed another epoch.
+  Whenever that commit did not happen, [the previous tokens kept working](bug-previous-tokens-outlive-overlap.md), which is worse than an `unknown`.
+  One part can be reused: the larger bundle was the plain one, padding included, plus a half of equal size, so that the difference between two bundles of one root showed no neighbor.
 - **Rejected options.** The previous key in the stored commitment would need a new format and new derived seeds. Keeping the old bundle until the overlap ends would fail the new tokens instead.
-- **Cost.** Twice the bundle during an overlap, and one more epoch; not measured. A bundle of 32,768 entries cannot double. If all hosts are down when the overlap ends,
-  the previous tokens open that epoch's answers, which they could already read, until one returns. Only a rotation without an overlap drops former neighbors.
-- **Test.** `SealingTest.previousTokensOpenSealedAnswersUntilTheOverlapEnds`, `.restoredHostEndsAnOverlapThatALaterEpochHadSealed` and `.bundleOfAnOverlapHoldsEveryEntryOfTheBundleWithoutIt`.
+- **What a fix needs.** A signed expiry on the previous key's entries, which relays and verifiers enforce without the network's hosts. Those of 0.3.0 know no expiry, so they must never get such entries.
+  That is a new bundle format and a new feature of the relay protocol. It was not tried.
+- **Test.** `SealingTest.previousTokensOpenSealedAnswersDuringTheOverlap`, expected to fail.

@@ -15,7 +15,6 @@ import org.hopproof.prover.store.ProviderClaim;
 import org.hopproof.prover.store.StoredCommitment;
 import org.hopproof.prover.store.StoredNetwork;
 import org.hopproof.relay.bundle.BundleHeader;
-import org.jspecify.annotations.Nullable;
 
 /** Decides what one network's next commitment claims and seals, and whether the current one must be replaced. */
 record CommitmentPlanner(Prover prover) {
@@ -62,7 +61,7 @@ record CommitmentPlanner(Prover prover) {
                 logged.getLastEpoch() + 1,
                 leafCount,
                 Secrets.generateBytes(Leaves.SEED_LENGTH),
-                planMetadata(inherited, policy, leafCount, prover.getBudget().isInOverlap(), round));
+                planMetadata(inherited, policy, leafCount, round));
     }
 
     /**
@@ -71,14 +70,7 @@ record CommitmentPlanner(Prover prover) {
      */
     Plan planRecommit(StoredCommitment row, int epoch, int leafCount, Round round) {
         Policy policy = prover.getNetwork().getEditedPolicy(row);
-        // An epoch that the log already holds may have been sealed during an overlap that has ended since.
-        boolean isLogged =
-                epoch <= round.directory().getLastEpoch(round.directory().findIndex(policy.asn()));
-        BundleSpec previous = row.metadata().bundle();
-        boolean coversOverlap = prover.getBudget().isInOverlap()
-                || (isLogged && (coversOverlap(previous) || !hasCurrentTokenKey(previous)));
-        CommitmentMetadata metadata = planMetadata(
-                        inheritMetadata(row, round.directory()), policy, leafCount, coversOverlap, round)
+        CommitmentMetadata metadata = planMetadata(inheritMetadata(row, round.directory()), policy, leafCount, round)
                 .withBaseSeed(row.getBaseSeed());
         byte[] tokenKey = prover.getBudget().getState().getTokenKey();
         return new Plan(
@@ -89,8 +81,7 @@ record CommitmentPlanner(Prover prover) {
                 metadata);
     }
 
-    private CommitmentMetadata planMetadata(
-            CommitmentMetadata inherited, Policy policy, int leafCount, boolean coversOverlap, Round round) {
+    private CommitmentMetadata planMetadata(CommitmentMetadata inherited, Policy policy, int leafCount, Round round) {
         ProviderClaim claim = prover.getNetwork().isUpgraded() ? ProviderClaim.ACTIVE : ProviderClaim.UNSUPPORTED;
         if (inherited.providerClaim() == ProviderClaim.SUSPENDED
                 || hasOutsideProvider(policy, leafCount, round.directory())) {
@@ -105,7 +96,7 @@ record CommitmentPlanner(Prover prover) {
                 ? selectSubjects(inherited.bundle(), policy, leafCount, round.directory())
                 : new int[0];
         BundleSpec bundle = shouldSeal
-                ? planBundle(subjects, minEntryCount, coversOverlap, round)
+                ? planBundle(subjects, minEntryCount, round)
                 : BundleSpec.createUnsealed(minEntryCount, subjects);
         return new CommitmentMetadata(
                 inherited.customerEdits(), claim, inherited.isSealingEnabled(), bundle, new byte[0]);
@@ -120,14 +111,9 @@ record CommitmentPlanner(Prover prover) {
         return index >= 0 && index < leafCount;
     }
 
-    /**
-     * Subjects past the size limit, former neighbors first, are left to live questions. Only a rotation without an overlap
-     * drops former neighbors, since the holder of a token that still works would see that their entry is gone.
-     */
+    /** Subjects past the size limit, former neighbors first, are left to live questions. */
     private int[] selectSubjects(BundleSpec previous, Policy policy, int leafCount, Directory directory) {
-        boolean isRotated = previous.isSealed()
-                && !hasCurrentTokenKey(previous)
-                && prover.getBudget().getState().getOverlapEndMillis() == 0;
+        boolean isRotated = previous.isSealed() && !hasCurrentTokenKey(previous);
         return IntStream.concat(
                         IntStream.of(policy.getNeighbors()),
                         isRotated ? IntStream.empty() : IntStream.of(previous.subjects()))
@@ -137,34 +123,14 @@ record CommitmentPlanner(Prover prover) {
                 .toArray();
     }
 
-    private BundleSpec planBundle(int[] subjects, int minEntryCount, boolean coversOverlap, Round round) {
+    private BundleSpec planBundle(int[] subjects, int minEntryCount, Round round) {
         BudgetState state = prover.getBudget().getState();
         int paddedCount = Integer.highestOneBit(2 * (subjects.length + state.deriveBundleOffset()) - 1);
-        long refreshMillis =
-                round.wallMillis() + ThreadLocalRandom.current().nextLong(MAX_REFRESH_MILLIS / 2, MAX_REFRESH_MILLIS);
-        long overlapEndMillis = state.getOverlapEndMillis();
         return new BundleSpec(
                 Math.max(minEntryCount, Math.min(paddedCount, BundleHeader.MAX_ENTRY_COUNT)),
                 state.getTokenKey(),
                 subjects,
-                coversOverlap && overlapEndMillis != 0 ? Math.min(refreshMillis, overlapEndMillis) : refreshMillis);
-    }
-
-    /** Returns whether {@code bundle} is due to be replaced by the end of the overlap, so that it may serve both keys. */
-    private boolean coversOverlap(BundleSpec bundle) {
-        return hasCurrentTokenKey(bundle)
-                && bundle.refreshMillis() <= prover.getBudget().getState().getOverlapEndMillis();
-    }
-
-    /** Returns the key under which {@code bundle} repeats its answers now, or null. */
-    byte @Nullable [] findPreviousTokenKey(BundleSpec bundle) {
-        BudgetState state = prover.getBudget().getState();
-        // The state is read once, because another thread may apply the next rotation.
-        return Arrays.equals(bundle.tokenKey(), state.getTokenKey())
-                        && coversOverlap(bundle)
-                        && prover.getBudget().isInOverlap()
-                ? state.getPreviousTokenKey()
-                : null;
+                round.wallMillis() + ThreadLocalRandom.current().nextLong(MAX_REFRESH_MILLIS / 2, MAX_REFRESH_MILLIS));
     }
 
     private boolean hasCurrentTokenKey(BundleSpec bundle) {
@@ -180,11 +146,7 @@ record CommitmentPlanner(Prover prover) {
 
     /** Returns whether the bundle gives out answers that the network's present token key or settings do not. */
     boolean isBundleRevoked(CommitmentMetadata metadata) {
-        BundleSpec bundle = metadata.bundle();
-        return bundle.isSealed()
-                && (!shouldSeal(metadata)
-                        || !hasCurrentTokenKey(bundle)
-                        || (coversOverlap(bundle) && !prover.getBudget().isInOverlap()));
+        return metadata.bundle().isSealed() && !(shouldSeal(metadata) && hasCurrentTokenKey(metadata.bundle()));
     }
 
     /** A time that is twice as far away as any plan sets it comes from a clock that was ahead. */

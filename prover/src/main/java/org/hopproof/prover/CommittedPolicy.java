@@ -45,7 +45,6 @@ public final class CommittedPolicy implements OwnCommitment {
     private final CommitmentMetadata metadata;
     private volatile boolean isLogged;
     private volatile BundlePublisher.@Nullable Offer offer;
-    private volatile byte @Nullable [] previousTokenKey;
     private volatile Policy policy;
     private volatile KeyDirectory directory;
     private volatile KeyedClaims keyedClaims;
@@ -168,15 +167,6 @@ public final class CommittedPolicy implements OwnCommitment {
 
     void setOffer(BundlePublisher.Offer newOffer) {
         offer = newOffer;
-    }
-
-    /** Sets the token key under which the bundle repeats its answers during an overlap. */
-    void setPreviousTokenKey(byte @Nullable [] key) {
-        previousTokenKey = key;
-    }
-
-    byte @Nullable [] findPreviousTokenKey() {
-        return previousTokenKey;
     }
 
     int getStoredRelayCount() {

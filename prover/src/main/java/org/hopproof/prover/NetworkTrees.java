@@ -122,11 +122,7 @@ final class NetworkTrees {
 
     void publish(LoggedNetwork logged, Round round, NetworkKeys keys) {
         followLog(logged, round);
-        for (CommittedPolicy tree : epochs.getAll()) {
-            tree.refreshKeys(round.keyDirectory(), keys);
-            tree.setPreviousTokenKey(new CommitmentPlanner(prover)
-                    .findPreviousTokenKey(tree.getMetadata().bundle()));
-        }
+        epochs.getAll().forEach(tree -> tree.refreshKeys(round.keyDirectory(), keys));
         CommittedPolicy current = epochs.getCurrent();
         if (logged.findLostRow(prover.getNetwork()) != null) {
             // The stored customers belong to the lost commitment, which the committer is about to repeat.

@@ -175,11 +175,6 @@ public final class Budget {
                 : null;
     }
 
-    /** Returns whether the tokens under the previous key still work. */
-    public boolean isInOverlap() {
-        return isInOverlap(state);
-    }
-
     private boolean isInOverlap(BudgetState state) {
         return state.overlapEndMillis != 0 && group.getWallMillis() < state.overlapEndMillis;
     }

@@ -170,16 +170,6 @@ public final class BudgetState {
         return tokenKey;
     }
 
-    /** Returns the key that the last rotation replaced, which callers must not modify. */
-    public byte[] getPreviousTokenKey() {
-        return previousTokenKey;
-    }
-
-    /** Returns the wall time until which the previous key works; 0 if the last rotation, if any, had no overlap. */
-    public long getOverlapEndMillis() {
-        return overlapEndMillis;
-    }
-
     /** Returns the secret and permanent number, from 1 to 16, that is added to a bundle's subject count. */
     public int deriveBundleOffset() {
         return 1 + (int) (new KeyedHash().compute(subjectKey, Purpose.BUNDLE_OFFSET, 0, 0, 0, 0) % MAX_BUNDLE_OFFSET);

@@ -59,23 +59,17 @@ public final class BundleWriter {
     }
 
     /**
-     * Adds entries from a key stream until there are {@code paddedCount}.
+     * Fills the remaining entries with a key stream, sorts and signs.
      *
      * @param paddingSeed any secret of the network; the stream's key is its hash with a label and the root
      */
-    public void addPadding(byte[] paddingSeed, int paddedCount) {
-        int paddingLength = (paddedCount - addedCount) * entryLength;
+    public Bundle buildBundle(byte[] paddingSeed, SigningKey signer, byte[] federationKey) {
+        int paddingLength = (entryCount - addedCount) * entryLength;
         if (paddingLength > 0) {
             byte[] key = Sha256.hash(
                     Unpooled.copiedBuffer(PADDING_LABEL, root, paddingSeed).array());
             new KeyStream(paddingLength).readBytes(key, 0, 0, entries, addedCount * entryLength, paddingLength);
-            addedCount = paddedCount;
         }
-    }
-
-    /** Fills the remaining entries with {@linkplain #addPadding padding}, sorts and signs. */
-    public Bundle buildBundle(byte[] paddingSeed, SigningKey signer, byte[] federationKey) {
-        addPadding(paddingSeed, entryCount);
         int[] offsets =
                 IntStream.range(0, entryCount).map(index -> index * entryLength).toArray();
         IntArrays.quickSort(
