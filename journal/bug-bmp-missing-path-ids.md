@@ -4,14 +4,14 @@ A model found it while testing 72a28ff1 with GoBGP 3.10, which omits the identif
 
 **Cause.** The node stored such routes under identifier 0, so they replaced each other and no later withdrawal matched.
 
-**Fixed** (`UnidentifiedRoutes`): the node keeps every path of a peer's first pre-policy table. A repetition with an identifier replaces the equal path. A prefix's paths end once there were as many withdrawals with unknown identifiers.
-So GoBGP's leaks are no longer missing after a reconnection. The cost was not measured. Tests: `BmpSessionTest.routesWithoutPathIdentifiersEndWithAsManyUnknownIdentifiers`, `aRepetitionWithAPathIdentifierIdentifiesARouteOfTheFirstTable`, `gobgp_add_path_restart.py`.
+**Fixed** (`UnidentifiedRoutes`): the node keeps every path of a peer's first pre-policy table. A prefix's paths end once there were as many withdrawals with unknown identifiers.
+So GoBGP's leaks are no longer missing after a reconnection. The cost was not measured. Tests: `BmpSessionTest.routesWithoutPathIdentifiersEndWithAsManyUnknownIdentifiers`, `gobgp_add_path_restart.py`.
 
 **Open,** because the messages lack the information:
 
 | Case | Effect | Why no fix |
 |---|---|---|
-| GoBGP withdraws one of several paths of its first table, or replaces one | A leak can stay listed until the next session | The identifier was never stated, so a replacement has the same bytes as a second path; taking it for one would hide a present leak. Closing the session gives an exact table, but GoBGP reconnects only when it next has an update, and all leaks are missing until then |
+| GoBGP withdraws one of several paths of its first table, or replaces or repeats one | A leak can stay listed until the next session | The identifier was never stated, so a replacement has the same bytes as a second path; taking it for one would hide a present leak. Closing the session gives an exact table, but GoBGP reconnects only when it next has an update, and all leaks are missing until then |
 | FRR, with several paths | The node has only the last one reported | Its updates (`bmp_wrqueue`) carry only a peer's first path, and a replacement looks like a second path. The node recognizes FRR by its Initiation message, and keeps no further path |
 | A first prefix list that is plausible both with and without identifiers | `PathIdDetector` can misread it | Both routers declare ADD-PATH in Peer Up, and the bytes are a valid message either way |
 

@@ -104,12 +104,7 @@ final class MonitoredPeer {
         RouteStore store = routesByFamily[family.ordinal()];
         UnidentifiedRoutes unidentified = unidentifiedByFamily[family.ordinal()];
         if ((routes.getKind(row) & VERIFIED) != 0) {
-            boolean mayRepeatRoute = !unidentified.isEmpty() && store.findRoute(routes, row) == PrefixIndex.ABSENT;
-            int index = store.addRoute(routes, row);
-            store.watchRoute(index, routes, row);
-            if (mayRepeatRoute) {
-                unidentified.identifyRoute(index, routes, row);
-            }
+            store.watchRoute(store.addRoute(routes, row), routes, row);
             return;
         }
         int index = store.findRoute(routes, row);

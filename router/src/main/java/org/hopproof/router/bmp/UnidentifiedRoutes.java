@@ -9,7 +9,8 @@ import org.hopproof.router.session.RouteStore;
 /**
  * The routes of one store whose ADD-PATH identifiers the router has omitted. They are stored under the identifiers -1,
  * -2 and so on. A later withdrawal with an unknown identifier ends one of its prefix's routes without saying which, so all
- * stay watched until there were as many withdrawals as routes. Runs on its session's event loop.
+ * stay watched until there were as many withdrawals as routes. An announcement with an identifier ends none, since a
+ * repetition cannot be told from a further path. Runs on its session's event loop.
  */
 final class UnidentifiedRoutes {
     /** Bounds the routes of one prefix. The last is replaced. */
@@ -39,19 +40,6 @@ final class UnidentifiedRoutes {
         }
     }
 
-    /** Handles a route that has just been added at {@code index} with a stated identifier. It may repeat one of these. */
-    void identifyRoute(int index, DecodedRoutes routes, int row) {
-        clearFlags(index);
-        IntArrayList siblings = listSiblings(routes, row);
-        // After a withdrawal it may instead be that route's return, and the count would then end another route.
-        if (siblings.intStream().noneMatch(countedIndices::get)) {
-            siblings.intStream()
-                    .filter(sibling -> store.hasContent(sibling, routes, row))
-                    .findFirst()
-                    .ifPresent(this::removeRoute);
-        }
-    }
-
     /** Handles a withdrawal whose identifier no route has. */
     void countWithdrawal(DecodedRoutes routes, int row) {
         IntArrayList siblings = listSiblings(routes, row);
@@ -75,13 +63,9 @@ final class UnidentifiedRoutes {
 
     /** Removes any route of the store. */
     void removeRoute(int index) {
-        clearFlags(index);
-        store.removeRoute(index);
-    }
-
-    private void clearFlags(int index) {
         indices.clear(index);
         countedIndices.clear(index);
+        store.removeRoute(index);
     }
 
     private IntArrayList listSiblings(DecodedRoutes routes, int row) {

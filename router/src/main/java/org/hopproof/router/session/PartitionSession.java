@@ -68,11 +68,11 @@ final class PartitionSession {
         /** An id and a {@link RouteVerdict} code for each route, followed by the leaker if the code is that of a leak. */
         private final IntArrayList verdicts = new IntArrayList();
 
-        private final RefusedRoutes refusedRoutes = new RefusedRoutes();
+        private final RefusedRoutes refusedRoutes =
+                new RefusedRoutes(connection.getContext().memory());
         private @Nullable VerifierSession session;
         private boolean isInBatch;
         private boolean isRetryScheduled;
-        private boolean isClosed;
 
         /** Whether the verifier has refused the latest announcement at its limit of watched routes. */
         private boolean isTableFull;
@@ -86,6 +86,7 @@ final class PartitionSession {
                 if (session == null) {
                     session = client.openSession(eventLoop, this);
                 }
+                boolean hasDroppedRoute = false;
                 isInBatch = true;
                 session.beginBatch(arrivalNanos);
                 try {
@@ -103,7 +104,8 @@ final class PartitionSession {
                             batch.routes.readContent(loadedOffset, route);
                         }
                         if (!tryAnnounce(session, words[offset], route)) {
-                            refusedRoutes.addRoute(words[offset], batch.routes.copyContent(loadedOffset));
+                            hasDroppedRoute |=
+                                    !refusedRoutes.tryAddRoute(words[offset], batch.routes.copyContent(loadedOffset));
                         }
                     }
                 } finally {
@@ -112,6 +114,12 @@ final class PartitionSession {
                 }
                 returnVerdicts(() -> finishChanges(words, batch));
                 scheduleRetry(REFUSED_RETRY_DELAY_MILLIS);
+                if (hasDroppedRoute) {
+                    connection.executeInSession(
+                            () -> connection.logWarning(
+                                    "routes past the limit of watched routes exceed"
+                                            + " the memory for retries, and have no verdict until the session is reset; give the node a larger heap"));
+                }
             } catch (RuntimeException e) {
                 connection.executeInSession(() -> connection.handleFailure(e));
             }
@@ -134,7 +142,7 @@ final class PartitionSession {
         /** Announces refused routes again, up to the first that is still refused. */
         private void retryRefusedRoutes() {
             isRetryScheduled = false;
-            if (isClosed || session == null) {
+            if (session == null) {
                 return;
             }
             try {
@@ -190,15 +198,11 @@ final class PartitionSession {
         private void returnVerdicts(Runnable completion) {
             int[] words = verdicts.toIntArray();
             verdicts.clear();
-            long byteCountChange = refusedRoutes.takeByteCountChange();
-            connection.executeInSession(() -> {
-                connection.addMemoryUsage(byteCountChange);
-                handleVerdicts(words, completion);
-            });
+            connection.executeInSession(() -> handleVerdicts(words, completion));
         }
 
         void close() {
-            isClosed = true;
+            refusedRoutes.clear();
             if (session != null) {
                 session.close();
             }

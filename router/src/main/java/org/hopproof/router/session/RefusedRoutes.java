@@ -12,22 +12,29 @@ final class RefusedRoutes {
     private static final int BYTES_PER_ROUTE = 56;
 
     private final Int2ObjectLinkedOpenHashMap<int[]> contentsById = new Int2ObjectLinkedOpenHashMap<>();
-    private long unreportedBytes;
+    private final RouterMemory memory;
+
+    RefusedRoutes(RouterMemory memory) {
+        this.memory = memory;
+    }
 
     boolean isEmpty() {
         return contentsById.isEmpty();
     }
 
-    /** {@code content} is from {@link DecodedRoutes#copyContent}. */
-    void addRoute(int routeId, int[] content) {
-        contentsById.put(routeId, content);
-        unreportedBytes += getByteCount(content);
+    /** Returns false if there is no memory for {@code content}, which is from {@link DecodedRoutes#copyContent}. */
+    boolean tryAddRoute(int routeId, int[] content) {
+        boolean hasRoom = memory.tryReserveRefusedRouteBytes(getByteCount(content));
+        if (hasRoom) {
+            contentsById.put(routeId, content);
+        }
+        return hasRoom;
     }
 
     void removeRoute(int routeId) {
         int[] content = contentsById.remove(routeId);
         if (content != null) {
-            unreportedBytes -= getByteCount(content);
+            memory.releaseRefusedRouteBytes(getByteCount(content));
             if (contentsById.isEmpty()) {
                 contentsById.trim();
             }
@@ -41,11 +48,9 @@ final class RefusedRoutes {
         return routeId;
     }
 
-    /** Returns the change in memory usage since the last call. */
-    long takeByteCountChange() {
-        long change = unreportedBytes;
-        unreportedBytes = 0;
-        return change;
+    void clear() {
+        contentsById.values().forEach(content -> memory.releaseRefusedRouteBytes(getByteCount(content)));
+        contentsById.clear();
     }
 
     private static long getByteCount(int[] content) {

@@ -68,11 +68,6 @@ public final class RouteStore {
         return prefixes.findPrefix(routes.readPrefix(row, prefix));
     }
 
-    /** Returns whether the route at {@code index} is watched with the path and the communities of {@code row}. */
-    public boolean hasContent(int index, DecodedRoutes routes, int row) {
-        return routes.getContentHash(row) == entries.get(ENTRY_LENGTH * index + CONTENT_HASH);
-    }
-
     /** Returns the index of the route of {@code row}, which is added if it is new. */
     public int addRoute(DecodedRoutes routes, int row) {
         return addRoute(routes, row, routes.getPathId(row));

@@ -7,9 +7,13 @@ import org.hopproof.verifier.cache.HeapBudget;
 public final class RouterMemory {
     private static final double HEAP_SHARE = 0.25;
 
+    /** The bound on all {@link RefusedRoutes}, as a share of {@link #limitBytes} and in addition to it. */
+    private static final double REFUSED_ROUTE_SHARE = 0.125;
+
     private final long limitBytes;
     private final HeapBudget heap;
     private final AtomicLong usedBytes = new AtomicLong();
+    private final AtomicLong refusedRouteBytes = new AtomicLong();
 
     public RouterMemory(long limitBytes) {
         this(limitBytes, new HeapBudget(Long.MAX_VALUE));
@@ -33,6 +37,19 @@ public final class RouterMemory {
     /** Returns false if {@code byteCount} is positive and the total now exceeds the limit. */
     boolean addUsage(long byteCount) {
         return (usedBytes.addAndGet(byteCount) <= limitBytes && !heap.isReserveExhausted()) || byteCount <= 0;
+    }
+
+    /** Returns false, and reserves nothing, if {@code byteCount} does not fit. This bound closes no session. */
+    boolean tryReserveRefusedRouteBytes(long byteCount) {
+        if (refusedRouteBytes.addAndGet(byteCount) <= REFUSED_ROUTE_SHARE * limitBytes) {
+            return true;
+        }
+        releaseRefusedRouteBytes(byteCount);
+        return false;
+    }
+
+    void releaseRefusedRouteBytes(long byteCount) {
+        refusedRouteBytes.addAndGet(-byteCount);
     }
 
     public long getUsedBytes() {

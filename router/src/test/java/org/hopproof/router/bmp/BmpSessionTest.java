@@ -13,6 +13,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Queue;
@@ -39,15 +40,18 @@ class BmpSessionTest {
     private static final int ASN = 64510;
     private static final int CUSTOMER = 64502;
     private static final int POST_POLICY = 0x40;
+    private static final int LARGE_TABLE_SIZE = 8000;
+    private static final long SMALL_MEMORY_BYTES = 2 << 20;
     private static final String ROUTE = encodeUpdate("", encodePath(64501, 64500), PREFIX);
 
     private final ManualVerifier verifier = new ManualVerifier();
+    private RouterMemory memory = RouterMemory.createForHeap();
     private ConfiguredRouter router;
     private final EmbeddedChannel channel = new EmbeddedChannel(createSession().getChannelHandler());
 
     private BmpSession createSession() {
         BmpSettings settings = new BmpSettings(ASN, null, List.of("127.0.0.1"), null);
-        router = verifier.createRouter(settings, RouterMemory.createForHeap());
+        router = verifier.createRouter(settings, memory);
         return new BmpSession(settings, asn -> asn == CUSTOMER, router);
     }
 
@@ -455,6 +459,46 @@ class BmpSessionTest {
         assertThat(verifier.announcements).isEmpty();
     }
 
+    /** Returns a session whose routes fit in {@link #memory}, while their paths do not. The verifier refuses them all. */
+    private EmbeddedChannel sendLargeRefusedTable() {
+        verifier.maxWatchedRouteCount = 0;
+        EmbeddedChannel session = new EmbeddedChannel(createSession().getChannelHandler());
+        int[] path = new int[60];
+        for (int number = 0; number < LARGE_TABLE_SIZE && session.isOpen(); number++) {
+            int firstAsn = number;
+            Arrays.setAll(path, position -> position == 0 ? 1 : 100_000 + firstAsn + position);
+            String update = encodeUpdate("", encodePath(path), "180a%04x".formatted(number));
+            session.writeInbound(Unpooled.wrappedBuffer(decodeHex(encodePeerMessage(0, 0, 1, update))));
+        }
+        return session;
+    }
+
+    private int countRetriedRoutes() {
+        verifier.maxWatchedRouteCount = Integer.MAX_VALUE;
+        for (int retry = 0; retry < 100; retry++) {
+            verifier.runTimerTasks();
+        }
+        return verifier.getWatchedRoutes().size();
+    }
+
+    @Test
+    void refusedRoutesCloseNoSessionAndReleaseTheirMemory() {
+        memory = new RouterMemory(SMALL_MEMORY_BYTES);
+        EmbeddedChannel session = sendLargeRefusedTable();
+        assertThat(session.isOpen()).isTrue();
+        session.close();
+        assertThat(sendLargeRefusedTable().isOpen()).isTrue();
+        assertThat(countRetriedRoutes()).isGreaterThan(500);
+    }
+
+    @Test
+    @KnownIssue
+    void watchesRefusedRoutesThatExceededTheMemoryForRetries() {
+        memory = new RouterMemory(SMALL_MEMORY_BYTES);
+        sendLargeRefusedTable();
+        assertThat(countRetriedRoutes()).isEqualTo(LARGE_TABLE_SIZE);
+    }
+
     private void sendTwoPathsWithoutIdentifiers() {
         send(encodePeerUp(1, Role.UNSPECIFIED, Role.UNSPECIFIED, Family.ALL_MASK));
         sendUpdate(0, 1, encodeUpdate("", encodePath(1, 2), PREFIX));
@@ -462,12 +506,11 @@ class BmpSessionTest {
     }
 
     @Test
-    void aRepetitionWithAPathIdentifierIdentifiesARouteOfTheFirstTable() {
+    void aFurtherPathWithEqualContentDoesNotEndARouteOfTheFirstTable() {
         sendTwoPathsWithoutIdentifiers();
         sendUpdate(0, 1, encodeUpdate("", encodePath(1, 3), "00000007" + PREFIX));
-        assertThat(verifier.getWatchedRoutes()).containsExactly("192.0.2.0/24 1 2", "192.0.2.0/24 1 3");
         sendUpdate(0, 1, encodeUpdate("00000007" + PREFIX, "", ""));
-        assertThat(verifier.getWatchedRoutes()).containsExactly("192.0.2.0/24 1 2");
+        assertThat(verifier.getWatchedRoutes()).containsExactly("192.0.2.0/24 1 2", "192.0.2.0/24 1 3");
     }
 
     @Test
