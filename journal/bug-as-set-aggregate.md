@@ -7,12 +7,11 @@ A model found it while testing 72a28ff1 on FRR 8.4.4 and 10.3.
 **Fix.** `frr.conf` has the route map `HOPPROOF-AGGREGATE`, which deletes the inherited communities and adds `7909:7`. The node gives such a route no verdict, and import deletes a forged marker.
 A rejection now has only `local-AS`, which FRR also keeps from eBGP, so a covered route's own `no-export` still reaches the aggregate.
 
-**Without the map,** the node recognizes the aggregate by its AGGREGATOR and its missing next hop, and adds `7909:8` to the rejections inside it. `frr.conf` gives those no well-known community, and its export maps
-tell a rejection from the aggregate by the tag, which is not inherited. Doing so for every rejection was rejected: a session that lacks `HOPPROOF-EXPORT` would originate each leaked prefix. Now it does so only inside the network's own aggregate.
+**Tried and undone:** sparing an aggregate that lacks the map, by giving the rejections inside it no well-known community. [FRR then announced them](bug-rejection-announced.md).
 
-**Open:** without the map, the network's other routers reject the aggregate for its AS_SET, with or without a leak. An outbound route map of FRR 8.4.4 cannot match a local origin (`match peer` sees the receiver),
-and a neighbor with a link-local next hop can forge both signs above, so they cannot exempt a route from verification. Test: `frr_aggregate_at_other_router.py`.
+**Open:** without the map, a rejection inside the aggregate withdraws it (`frr_as_set_aggregate.py`), and the network's other routers reject it for its AS_SET, with or without a leak. An outbound route map of FRR 8.4.4 cannot match a local origin (`match peer` sees the receiver),
+and a neighbor with a link-local next hop can forge the aggregate's AGGREGATOR and its missing next hop, so they cannot exempt a route from verification (`frr_aggregate_at_other_router.py`).
 
 **Cost.** With the map, the aggregate loses a covered route's own `local-AS` while a rejection is covered. Its AS_SET still lists the leak's ASNs, as without hopproof.
 
-**Tests:** `FrrRecoveryTest.announcesAnAsSetAggregateThatCoversARejectedPrefix` and `announcesAnAsSetAggregateWithoutItsRouteMapAndNotTheRejectionInside`; `AlternativesTest.theNetworksOwnAggregateIsNotVerifiedAndIsAnAlternative` and `aRejectionInsideTheRoutersOwnAggregateIsMarked`.
+**Tests:** `FrrRecoveryTest.announcesAnAsSetAggregateThatCoversARejectedPrefix`; `AlternativesTest.theNetworksOwnAggregateIsNotVerifiedAndIsAnAlternative`.

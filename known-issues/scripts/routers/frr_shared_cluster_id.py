@@ -21,10 +21,7 @@ def check_routes(directory, is_control):
     time.sleep(5)
     has_route = wait_until(lambda: PREFIX in routers[1].read_kernel_routes(), 20, 1)
     has_warning = "cluster id" in lab.run_client("status", check=False)
-    uses_leak = routers[0].read_kernel_routes().get(PREFIX) == speakers[PEER].get_next_hop(PREFIX)
-    print(lab.run_client("enforcement", "routes"))
-    return not has_route or uses_leak, (f"router 1 has a route: {has_route}; router 0 uses the leak: {uses_leak}; "
-                                        f"status names the cluster id: {has_warning}")
+    return not has_route, f"router 1 has a route: {has_route}; status names the cluster id: {has_warning}"
 
 
 run_main(check_routes)

@@ -35,7 +35,7 @@ record EnforcementHealth(List<RouterEnforcement> routers) {
             }
             if (router.clusterId() != null) {
                 warnings.add(name + " has the cluster id " + router.clusterId() + ", which is not its router id;"
-                        + " a router that shares it drops this one's routes for a prefix with a leak, or the leak stays in use."
+                        + " a router that shares it drops this one's routes for a prefix with a leak."
                         + " In FRR, run 'no bgp cluster-id'");
             }
         }

@@ -108,8 +108,15 @@ class FrrRecoveryTest extends BorderNetworkTestBase {
     }
 
     @Test
-    void announcesAnAsSetAggregateWithoutItsRouteMapAndNotTheRejectionInside() throws IOException {
+    void announcesNoRejectionInsideAnAsSetAggregateWhateverTheExportMapSets() throws IOException {
         String aggregate = "10.201.0.0/16";
+        configureRouter(0, "ip prefix-list AGGREGATED permit " + aggregate + " le 32");
+        configureRouter(
+                0,
+                "route-map TO-CUSTOMER permit 5",
+                "match ip address prefix-list AGGREGATED",
+                "set tag 5",
+                "on-match next");
         configureRouter(
                 0, "router bgp 64510", "address-family ipv4 unicast", "aggregate-address " + aggregate + " as-set");
         List<String> validPrefixes = List.of("10.201.1.0/24");
@@ -121,8 +128,9 @@ class FrrRecoveryTest extends BorderNetworkTestBase {
         sendAnnouncements();
         waitForNodeRoutes(leakedPrefixes);
         expectNoRoute(leakedPrefixes);
-        expected.put(aggregate + " to " + Neighbor.LINK_LOCAL_CUSTOMER.getLinkName(0), "64510 {64500 64501 64502}");
-        waitForExpectedState();
+        // These routes are announced after the rejection would have been.
+        announceValidRoutes();
+        checkRoutes();
     }
 
     @Test

@@ -65,31 +65,16 @@ final class AttributeEncoder {
         return false;
     }
 
-    /** Returns the cluster id with which the router reflected a route above its originator's id, or 0 if it did not. */
-    long readReflection(PathAttributes attributes) {
+    /** Returns the cluster id with which the router reflected a route, or 0 if it did not. */
+    int readRouterClusterId(PathAttributes attributes) {
         return attributes.contains(AttributeType.CLUSTER_LIST)
-                ? readUnsignedInt(attributes, AttributeType.CLUSTER_LIST, 0) << Integer.SIZE
-                        | readUnsignedInt(attributes, AttributeType.ORIGINATOR_ID, 0)
+                ? attributes.getValue(AttributeType.CLUSTER_LIST, clusterList).readInt()
                 : 0;
-    }
-
-    /** Returns the cluster id with which FRR relayed a rejection, or 0 for BIRD, whose configuration keeps NO_ADVERTISE. */
-    int readFrrClusterId(PathAttributes rejection) {
-        return containsValue(rejection, AttributeType.COMMUNITIES, NO_ADVERTISE)
-                ? 0
-                : (int) readUnsignedInt(rejection, AttributeType.CLUSTER_LIST, 0);
     }
 
     /** Returns 0 for a route that the router did not learn over iBGP. */
     int readOriginatorId(ReceivedAttributes received) {
         return (int) readUnsignedInt(parseAttributes(received), AttributeType.ORIGINATOR_ID, 0);
-    }
-
-    /** Returns whether the AGGREGATOR attribute, which a neighbor can forge, has the router's id. */
-    boolean isAggregatedByRouter(PathAttributes attributes) {
-        return attributes.contains(AttributeType.AGGREGATOR)
-                && attributes.getValue(AttributeType.AGGREGATOR, value).getRemaining() == Long.BYTES
-                && (int) value.readLong() == ~clusterId;
     }
 
     /** Returns whether an eBGP route without an alias has a next hop that FRR may resolve only by its link-local half. */
@@ -214,8 +199,7 @@ final class AttributeEncoder {
      * Returns the attributes of a rejection. They copy only the MED of what the neighbor chose, so no
      * route can be built whose rejection is too long or is dropped, and no export policy can announce them.
      */
-    ReceivedAttributes encodeRejection(
-            ReceivedAttributes rejected, byte[] nextHop, int pathHash, boolean isInsideAggregate) {
+    ReceivedAttributes encodeRejection(ReceivedAttributes rejected, byte[] nextHop, int pathHash) {
         PathAttributes attributes = parseAttributes(rejected);
         UpdateWriter.writeAttributeHeader(output.clear(), AttributeType.ORIGIN, 1);
         output.writeByte(0);
@@ -228,12 +212,7 @@ final class AttributeEncoder {
         writeIntAttribute(AttributeType.LOCAL_PREF, 0);
         writeIntAttribute(AttributeType.COMMUNITIES, NO_ADVERTISE);
         writeIntAttribute(AttributeType.CLUSTER_LIST, clusterId);
-        UpdateWriter.writeAttributeHeader(output, AttributeType.LARGE_COMMUNITY, (isInsideAggregate ? 3 : 2) * 12);
-        if (isInsideAggregate) {
-            output.writeInt(asn)
-                    .writeInt(RouterCommunities.PROPERTY_FUNCTION)
-                    .writeInt(RouterCommunities.INSIDE_AGGREGATE_PROPERTY);
-        }
+        UpdateWriter.writeAttributeHeader(output, AttributeType.LARGE_COMMUNITY, 2 * 12);
         output.writeInt(asn).writeInt(Rejections.REJECTED_PATH_FUNCTION).writeInt(pathHash);
         output.writeInt(asn).writeInt(RouterCommunities.VERDICT_FUNCTION).writeInt(0);
         return finishEntry(nextHop);

@@ -20,7 +20,7 @@ final class BgpBatch extends MessageBatch {
     /** What decoding depends on. It is fixed once a session that sends candidate routes is established. */
     record SessionState(CandidateRoutes candidates, UpdateEncoding encoding, int maxMessageLength) {}
 
-    /** The kinds of rows. The detail of an announcement is its position in {@link #attributes}. */
+    /** The kinds of rows. The detail of the two announcements is their position in {@link #attributes}. */
     private static final int WITHDRAWAL = 0;
 
     private static final int EXTERNAL_ROUTE = 1;
@@ -28,9 +28,6 @@ final class BgpBatch extends MessageBatch {
 
     /** Its detail is the hash of the rejected path. */
     private static final int RELAYED_REJECTION = 3;
-
-    /** An external route that may be the router's own "as-set" aggregate. */
-    private static final int AGGREGATE_ROUTE = 4;
 
     /** So many entries and their counterparts in the table fit in the first-level cache. */
     private static final int LOOKUP_GROUP_SIZE = 48;
@@ -49,9 +46,6 @@ final class BgpBatch extends MessageBatch {
 
     /** A copy, since the event loop writes to the session's cache lines for each route. */
     private @Nullable SessionState state;
-
-    /** From the last relayed rejection that was decoded. */
-    private int frrClusterId;
 
     BgpBatch(BgpSession session, int asn) {
         this.session = session;
@@ -124,9 +118,6 @@ final class BgpBatch extends MessageBatch {
         long pathHash = RouterCommunities.findValue(route, asn, Rejections.REJECTED_PATH_FUNCTION);
         boolean isRejection =
                 parser.getAttributeError() == null && route.pathLength == 0 && pathHash != RouterCommunities.NO_VALUE;
-        if (isRejection) {
-            frrClusterId = encoder.readFrrClusterId(parser.getAttributes());
-        }
         while (parser.nextAnnouncement()) {
             routes.addRow(route, parser.getPathId(), isRejection ? RELAYED_REJECTION : WITHDRAWAL, (int) pathHash);
         }
@@ -139,9 +130,6 @@ final class BgpBatch extends MessageBatch {
                 && isExternal
                 && route.role != Role.ROUTE_SERVER
                 && !AttributeEncoder.isReflected(parser.getAttributes());
-        int kind = !isExternal
-                ? INTERNAL_ROUTE
-                : storedFormEncoder.isAggregatedByRouter(parser.getAttributes()) ? AGGREGATE_ROUTE : EXTERNAL_ROUTE;
         int position = -1;
         boolean isMultiprotocol = false;
         while (parser.nextAnnouncement()) {
@@ -151,12 +139,12 @@ final class BgpBatch extends MessageBatch {
                 int communityOffset = storedFormEncoder.writeStoredForm(parser.getAttributes(), route, output);
                 int endOffset = output.getLength();
                 ReceivedAttributes.finishEntry(output, parser.getNextHop(nextHop), lacksImportToken);
-                long reflection = storedFormEncoder.readReflection(parser.getAttributes());
+                int clusterId = storedFormEncoder.readRouterClusterId(parser.getAttributes());
                 position = isExternal
-                        ? attributes.finishEntry(routes.addContent(route), communityOffset, endOffset, reflection)
-                        : attributes.finishEntry(0, endOffset, endOffset, reflection);
+                        ? attributes.finishEntry(routes.addContent(route), communityOffset, endOffset, clusterId)
+                        : attributes.finishEntry(0, endOffset, endOffset, clusterId);
             }
-            routes.addRow(route, parser.getPathId(), kind, position);
+            routes.addRow(route, parser.getPathId(), isExternal ? EXTERNAL_ROUTE : INTERNAL_ROUTE, position);
         }
     }
 
@@ -184,18 +172,11 @@ final class BgpBatch extends MessageBatch {
             int detail = routes.getDetail(row);
             switch (routes.getKind(row)) {
                 case WITHDRAWAL -> candidates.withdrawRoute(routes, row);
-                case RELAYED_REJECTION -> {
-                    candidates.addRelayedRejection(routes, row, detail);
-                    candidates.cluster.recordRejection(frrClusterId);
-                }
+                case RELAYED_REJECTION -> candidates.addRelayedRejection(routes, row, detail);
                 default -> {
                     int attributeId = attributes.addReference(detail, candidates.attributeTable);
-                    int index =
-                            candidates.announceRoute(routes, row, attributeId, routes.getKind(row) != INTERNAL_ROUTE);
-                    candidates.cluster.recordRoute(attributes.getReflection(detail));
-                    if (routes.getKind(row) == AGGREGATE_ROUTE) {
-                        candidates.returnedRoutes.onAggregate(index);
-                    }
+                    candidates.announceRoute(routes, row, attributeId, routes.getKind(row) == EXTERNAL_ROUTE);
+                    candidates.recordClusterId(attributes.getClusterId(detail));
                 }
             }
         }

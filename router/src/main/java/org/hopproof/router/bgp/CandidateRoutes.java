@@ -12,7 +12,6 @@ import org.hopproof.formats.bgp.Family;
 import org.hopproof.router.enforcement.Exemption;
 import org.hopproof.router.enforcement.Mode;
 import org.hopproof.router.enforcement.RejectedRoute;
-import org.hopproof.router.enforcement.RejectedRoute.Action;
 import org.hopproof.router.enforcement.RouterEnforcement;
 import org.hopproof.router.session.DecodedRoutes;
 import org.hopproof.router.session.PrefixIndex;
@@ -46,7 +45,7 @@ final class CandidateRoutes {
     final AttributeEncoder encoder;
     final ReturnedRoutes returnedRoutes;
     final AttributeTable attributeTable;
-    final ClusterState cluster;
+    private final int routerId;
     private final RouterConnection connection;
 
     /** The id in {@link #attributeTable} plus 1; 0 for a withdrawn route, which keeps its index until the router has been told. */
@@ -63,10 +62,13 @@ final class CandidateRoutes {
     /** The routes that the router has not repeated since it began a route refresh. */
     private final BitSet unrefreshedIndices = new BitSet();
 
+    /** The cluster id with which the router last reflected a route to the node, or 0. */
+    private int clusterId;
+
     /** {@code awaitedFamilies} is the set of families for which the router will mark the end of its table. */
     CandidateRoutes(int asn, int routerId, int awaitedFamilies, RouterConnection connection, RouterState router) {
         this.router = router;
-        cluster = new ClusterState(this, routerId);
+        this.routerId = routerId;
         attributeTable = new AttributeTable(connection);
         this.connection = connection;
         encoder = new AttributeEncoder(asn, routerId);
@@ -116,18 +118,12 @@ final class CandidateRoutes {
 
     /** Returns whether {@code prefix} has an accepted eBGP route with a verdict, whose path hash passes the filter. */
     boolean hasAcceptedExternalRoute(Update prefix, IntPredicate pathHashFilter) {
-        return hasMatchingRoute(
-                prefix,
-                index -> isAccepted(index)
-                        && !store.isPending(index)
-                        && encoder.isExternalRoute(getAttributes(index))
-                        && pathHashFilter.test(getPathHash(index)));
-    }
-
-    boolean hasMatchingRoute(Update prefix, IntPredicate indexFilter) {
         int firstIndex = prefixes.findPrefix(prefix);
         for (int index = firstIndex; index != PrefixIndex.ABSENT; ) {
-            if (indexFilter.test(index)) {
+            if (isAccepted(index)
+                    && !store.isPending(index)
+                    && encoder.isExternalRoute(getAttributes(index))
+                    && pathHashFilter.test(getPathHash(index))) {
                 return true;
             }
             index = prefixes.getNextIndex(index) == firstIndex ? PrefixIndex.ABSENT : prefixes.getNextIndex(index);
@@ -135,9 +131,11 @@ final class CandidateRoutes {
         return false;
     }
 
-    /** Returns 0 for a route that the router did not learn over iBGP. */
-    int readOriginatorId(int index) {
-        return encoder.readOriginatorId(getAttributes(index));
+    /** {@code reflectingClusterId} is 0 for a route that the router did not reflect. */
+    void recordClusterId(int reflectingClusterId) {
+        if (reflectingClusterId != 0) {
+            clusterId = reflectingClusterId;
+        }
     }
 
     void addRelayedRejection(DecodedRoutes routes, int row, int pathHash) {
@@ -164,14 +162,15 @@ final class CandidateRoutes {
         return index;
     }
 
-    /**
-     * Takes over the caller's reference to {@code attributeId}, and returns the route's index. {@code hasPath} is false for
-     * an internal route.
-     */
-    int announceRoute(DecodedRoutes routes, int row, int attributeId, boolean hasPath) {
+    /** Takes over the caller's reference to {@code attributeId}. {@code hasPath} is false for an internal route. */
+    void announceRoute(DecodedRoutes routes, int row, int attributeId, boolean hasPath) {
         int index = addRoute(routes, row, attributeId);
         if (!hasPath || isRelayedRejection(index)) {
             setVerdictCode(index, NO_VERDICT);
+        }
+        if (verdictCodes[index] == RouteVerdict.NOT_EVALUATED && !store.isPending(index)) {
+            // A refused route may have exceeded the memory for retries, so a repetition is verified again.
+            store.unwatchRoute(index);
         }
         if (hasPath) {
             store.watchRoute(index, routes, row);
@@ -180,8 +179,6 @@ final class CandidateRoutes {
             store.unwatchRoute(index);
         }
         returnedRoutes.onRouteChange(index);
-        router.onPrefixChange(prefixes, index);
-        return index;
     }
 
     void withdrawRoute(DecodedRoutes routes, int row) {
@@ -195,7 +192,6 @@ final class CandidateRoutes {
         setAttributes(index, HashSlots.ABSENT);
         setVerdictCode(index, NO_VERDICT);
         store.unwatchRoute(index);
-        router.onPrefixChange(prefixes, index);
         if (!returnedRoutes.onRouteChange(index)) {
             store.removeRoute(index);
         }
@@ -248,7 +244,6 @@ final class CandidateRoutes {
             setVerdictCode(index, code);
         }
         returnedRoutes.onVerdict(index, wasRejected);
-        router.onPrefixChange(prefixes, index);
     }
 
     private void setVerdictCode(int index, int code) {
@@ -291,14 +286,13 @@ final class CandidateRoutes {
         for (int index = firstIndex; index < verdictCodes.length && listed.size() < limit; index++) {
             if (RouteVerdict.isRejected(getVerdictCode(index))) {
                 Exemption exemption = isRejected(index) ? null : findExemption(index);
-                Action action = returnedRoutes.findAction(index);
                 listed.add(RejectedRoute.create(
                         address,
                         index,
                         readVerifiedRoute(index),
                         getVerdictCode(index) == RouteVerdict.LEAK,
                         details[index],
-                        action,
+                        returnedRoutes.findAction(index),
                         exemption,
                         returnedRoutes.isUnrouted(index)));
             }
@@ -307,7 +301,6 @@ final class CandidateRoutes {
     }
 
     RouterEnforcement createStatus(String address, Mode mode) {
-        int clusterId = cluster.getConfiguredClusterId();
         return new RouterEnforcement(
                 address,
                 mode,
@@ -317,6 +310,6 @@ final class CandidateRoutes {
                 returnedRoutes.limit.getPrefixCount(),
                 returnedRoutes.limit.isExceeded(),
                 attributeTable.getMissingTokenCount(),
-                clusterId == 0 ? null : NetUtil.intToIpAddress(clusterId));
+                clusterId == 0 || clusterId == routerId ? null : NetUtil.intToIpAddress(clusterId));
     }
 }

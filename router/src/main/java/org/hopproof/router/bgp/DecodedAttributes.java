@@ -3,7 +3,6 @@ package org.hopproof.router.bgp;
 import static org.hopproof.core.HashSlots.ABSENT;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
 import org.hopproof.core.crypto.SecretHash;
 import org.hopproof.formats.bgp.ByteWriter;
@@ -21,7 +20,7 @@ final class DecodedAttributes {
 
     private final IntArrayList hashes = new IntArrayList();
     private final IntArrayList guessedIds = new IntArrayList();
-    private final LongArrayList reflections = new LongArrayList();
+    private final IntArrayList clusterIds = new IntArrayList();
 
     /** The positions of the entries that the table lacked. */
     private final IntArrayList newPositions = new IntArrayList();
@@ -36,7 +35,7 @@ final class DecodedAttributes {
     void clear(int expectedCount) {
         hashes.clear();
         guessedIds.clear();
-        reflections.clear();
+        clusterIds.clear();
         newPositions.clear();
         // A new array is in the young generation, where a store needs no memory fence.
         entries = new byte[expectedCount][];
@@ -47,13 +46,13 @@ final class DecodedAttributes {
      * Returns the position of the entry that was just written.
      *
      * @param contentHash stands for the bytes of {@link #output} from {@code hashedStart} to {@code hashedEnd}
-     * @param reflection from {@link AttributeEncoder#readReflection}
+     * @param clusterId the cluster id with which the router reflected the route, or 0
      */
-    int finishEntry(long contentHash, int hashedStart, int hashedEnd, long reflection) {
+    int finishEntry(long contentHash, int hashedStart, int hashedEnd, int clusterId) {
         long hash = output.addToHash(contentHash, offsets.topInt(), hashedStart);
         hashes.add((int) SecretHash.finishHash(output.addToHash(hash, hashedEnd, output.getLength())));
         offsets.add(output.getLength());
-        reflections.add(reflection);
+        clusterIds.add(clusterId);
         return hashes.size() - 1;
     }
 
@@ -118,7 +117,7 @@ final class DecodedAttributes {
         return id;
     }
 
-    long getReflection(int position) {
-        return reflections.getLong(position);
+    int getClusterId(int position) {
+        return clusterIds.getInt(position);
     }
 }

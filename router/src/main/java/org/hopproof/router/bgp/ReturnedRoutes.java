@@ -10,7 +10,6 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.IntPredicate;
-import java.util.function.Predicate;
 import org.hopproof.core.path.Update;
 import org.hopproof.formats.bgp.Family;
 import org.hopproof.formats.text.PrefixText;
@@ -49,7 +48,6 @@ final class ReturnedRoutes {
     private static final int SECOND_REJECTION_BIT = Integer.MIN_VALUE;
 
     final UnroutedPrefixLimit limit;
-    private final InheritingAggregates aggregates = new InheritingAggregates();
 
     /** The routes for which the router holds a rejection with {@link NextHops#findSecondRejectionNextHop}. */
     private final BitSet secondRejectionIndices = new BitSet();
@@ -111,24 +109,6 @@ final class ReturnedRoutes {
         }
     }
 
-    /** Handles a route with the router's id as its aggregator. A neighbor's route has a next hop. */
-    void onAggregate(int index) {
-        Update aggregate = new Update();
-        routes.prefixes.readPrefix(index, aggregate);
-        if (NextHops.isUnspecified(routes.getAttributes(index).copyNextHop()) && aggregates.addPrefix(aggregate)) {
-            outdateReturnedRoutes(aggregates::coversPrefix);
-        }
-    }
-
-    /** Queues {@code changedPrefix} if it has a rejected route. */
-    void enqueuePrefix(Update changedPrefix) {
-        int firstIndex = routes.prefixes.findPrefix(changedPrefix);
-        int rejectedIndex = firstIndex == ABSENT ? ABSENT : findRejectedSibling(firstIndex);
-        if (sender != null && rejectedIndex != ABSENT) {
-            enqueueRoute(rejectedIndex);
-        }
-    }
-
     private void onDeferralTimeout(IntArrayList indices) {
         if (sender != null) {
             indices.forEach((int index) -> enqueueRoute(index));
@@ -152,14 +132,7 @@ final class ReturnedRoutes {
         if (limit.isExceeded() && isUnrouted(index)) {
             return Action.OVER_LIMIT;
         }
-        Update listedPrefix = new Update();
-        routes.prefixes.readPrefix(index, listedPrefix);
-        return isEnforcing(listedPrefix) ? Action.REJECTED : Action.WOULD_REJECT;
-    }
-
-    private boolean isEnforcing(Update leakedPrefix) {
-        return !routes.router.isReportOnly()
-                && ((sender != null && sender.isStrict) || !routes.router.mustKeepLeak(leakedPrefix));
+        return routes.router.isReportOnly() ? Action.WOULD_REJECT : Action.REJECTED;
     }
 
     /** Returns whether its rejections leave the prefix of {@code firstIndex} without a route. */
@@ -211,20 +184,12 @@ final class ReturnedRoutes {
             refreshedFamilies |= family.getMask();
             sender.writeRefreshMarker(family.getMask(), OutputBatch.BEGIN_OF_REFRESH);
         }
-        outdateReturnedRoutes(returnedPrefix -> true);
-        sendQueuedRoutes();
-    }
-
-    private void outdateReturnedRoutes(Predicate<Update> prefixFilter) {
-        Update returnedPrefix = new Update();
         for (int index = 0; index < returnedStates.length; index++) {
             if (returnedStates[index] != NOT_RETURNED) {
-                routes.prefixes.readPrefix(index, returnedPrefix);
-                if (prefixFilter.test(returnedPrefix)) {
-                    onRouteChange(index);
-                }
+                onRouteChange(index);
             }
         }
+        sendQueuedRoutes();
     }
 
     void close() {
@@ -253,7 +218,7 @@ final class ReturnedRoutes {
         return rejectedIndex;
     }
 
-    void enqueueAllRoutes() {
+    private void enqueueAllRoutes() {
         for (int index = 0; sender != null && index < routes.getCapacity(); index++) {
             if (sender.isStrict ? hasVerdict(index) : routes.isRejected(index)) {
                 enqueueRoute(index);
@@ -364,7 +329,7 @@ final class ReturnedRoutes {
     private void sendPrefix(int firstIndex, VerdictSender target) {
         boolean wasUnrouted = loadSiblings(firstIndex);
         int rejectedIndex = findRejectedSibling(firstIndex);
-        boolean isEnforced = rejectedIndex != ABSENT && isEnforcing(prefix);
+        boolean isEnforced = rejectedIndex != ABSENT && !routes.router.isReportOnly();
         List<Alternative> alternatives = List.of();
         if (rejectedIndex != ABSENT) {
             alternatives = target.isStrict ? List.of() : findAlternatives(target);
@@ -450,7 +415,7 @@ final class ReturnedRoutes {
                         routes.encoder.createAlternative(index, routes.getAttributes(index), target.nextHops);
                 if (alternative == null) {
                     logUnreturnedRoute("iBGP cannot carry its next hop; give the "
-                            + (routes.readOriginatorId(index) == 0
+                            + (routes.encoder.readOriginatorId(routes.getAttributes(index)) == 0
                                     ? "neighbor a next hop alias"
                                     : "iBGP session a next hop alias, with the community 7909:(1000 + alias)"));
                     continue;
@@ -562,8 +527,7 @@ final class ReturnedRoutes {
     }
 
     private ReceivedAttributes encodeRejection(int index, byte[] nextHop) {
-        return routes.encoder.encodeRejection(
-                routes.getAttributes(index), nextHop, routes.getPathHash(index), aggregates.coversPrefix(prefix));
+        return routes.encoder.encodeRejection(routes.getAttributes(index), nextHop, routes.getPathHash(index));
     }
 
     private int getSecondPathId(int index) {

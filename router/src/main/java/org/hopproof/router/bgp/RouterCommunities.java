@@ -12,7 +12,7 @@ public final class RouterCommunities {
     public static final int VERDICT_FUNCTION = 7908;
 
     /** {@code asn:7909:code} states a property that the router cannot otherwise send to the node. */
-    static final int PROPERTY_FUNCTION = 7909;
+    private static final int PROPERTY_FUNCTION = 7909;
 
     /** BIRD has not resolved the next hop, or a filter has made the route unreachable. It ranks both last. */
     static final int UNREACHABLE_PROPERTY = 4;
@@ -22,9 +22,6 @@ public final class RouterCommunities {
 
     /** The network originates the route as an aggregate, so its AS path only lists the ASNs of other routes. */
     static final int AGGREGATE_PROPERTY = 7;
-
-    /** From the node: the rejection lies inside one of the {@link InheritingAggregates}. */
-    static final int INSIDE_AGGREGATE_PROPERTY = 8;
 
     /** The route's global IPv6 next hop is outside the subnets of FRR's eBGP links. */
     static final int OFF_LINK_PROPERTY = 9;

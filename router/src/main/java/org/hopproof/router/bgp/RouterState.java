@@ -5,7 +5,6 @@ import io.netty.util.NetUtil;
 import java.net.InetAddress;
 import java.util.Collection;
 import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntPredicate;
 import org.hopproof.core.path.Update;
@@ -15,8 +14,6 @@ import org.hopproof.router.enforcement.EnforcementRules;
 import org.hopproof.router.enforcement.Mode;
 import org.hopproof.router.enforcement.RejectedRoute;
 import org.hopproof.router.enforcement.RouterEnforcement;
-import org.hopproof.router.session.PrefixIndex;
-import org.hopproof.router.session.RouterContext;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,9 +32,6 @@ final class RouterState implements EnforcedRouter {
     private @Nullable CandidateRoutes routes;
     private @Nullable BgpSession verdictSession;
     private @Nullable VerdictSender sender;
-
-    /** Whether any router of the listener drops the copies of another; see {@link ClusterState}. */
-    private boolean hasClusterConflict;
 
     /** {@code listenerRouters} are all routers of the listener, which share {@code eventLoop}. */
     RouterState(
@@ -59,7 +53,6 @@ final class RouterState implements EnforcedRouter {
                     if (routes != null) {
                         routes.applyRules();
                     }
-                    updateClusterConflict();
                     sendQueuedRoutes();
                 },
                 eventLoop);
@@ -94,41 +87,6 @@ final class RouterState implements EnforcedRouter {
             }
         }
         return false;
-    }
-
-    /** Returns whether a rejection of {@code prefix} would cost a router with a shared cluster id its valid route. */
-    boolean mustKeepLeak(Update prefix) {
-        return hasClusterConflict && routes != null && routes.cluster.mustKeepLeak(prefix, listAllRoutes());
-    }
-
-    /** Follows each change of a router's routes, on which {@link #mustKeepLeak} depends for all routers. */
-    void onPrefixChange(PrefixIndex prefixes, int index) {
-        if (hasClusterConflict) {
-            Update prefix = new Update();
-            prefixes.readPrefix(index, prefix);
-            listAllRoutes().forEach(other -> other.returnedRoutes.enqueuePrefix(prefix));
-        }
-    }
-
-    /** Follows each other change on which {@link #mustKeepLeak} depends. */
-    void updateClusterConflict() {
-        List<CandidateRoutes> allRoutes = listAllRoutes();
-        boolean hasConflict = allRoutes.stream()
-                .anyMatch(receiver ->
-                        allRoutes.stream().anyMatch(other -> receiver.cluster.dropsCopiesFrom(other.cluster)));
-        boolean isAffected = hasConflict || hasClusterConflict;
-        listenerRouters.forEach(other -> other.hasClusterConflict = hasConflict);
-        if (isAffected) {
-            allRoutes.forEach(other -> other.returnedRoutes.enqueueAllRoutes());
-            RouterContext.executeTask(eventLoop, () -> listenerRouters.forEach(RouterState::sendOwnRoutes));
-        }
-    }
-
-    private List<CandidateRoutes> listAllRoutes() {
-        return listenerRouters.stream()
-                .map(other -> other.routes)
-                .filter(Objects::nonNull)
-                .toList();
     }
 
     void setCandidateSession(BgpSession session, CandidateRoutes sessionRoutes) {
@@ -167,20 +125,11 @@ final class RouterState implements EnforcedRouter {
             if (verdictSession != null) {
                 verdictSession.resetSession("the router's session for candidate routes ended");
             }
-            updateClusterConflict();
         }
         publishStatus();
     }
 
     void sendQueuedRoutes() {
-        if (hasClusterConflict) {
-            listenerRouters.forEach(RouterState::sendOwnRoutes);
-        } else {
-            sendOwnRoutes();
-        }
-    }
-
-    private void sendOwnRoutes() {
         if (routes != null) {
             routes.returnedRoutes.sendQueuedRoutes();
         }

@@ -34,7 +34,6 @@ public record RejectedRoute(
     /** Only {@link #REJECTED} takes the route out of use. */
     public enum Action {
         REJECTED,
-        /** The router is in report-only mode, or the rejection would cost a router with a shared cluster id its route. */
         WOULD_REJECT,
         EXEMPT,
         OVER_LIMIT;

@@ -44,7 +44,7 @@ public record RouterContext(
                 : new RouterContext(verifier, tableLoop, transport.getNextEventLoop(), CODEC_POOL, memory, log);
     }
 
-    public static void executeTask(Executor target, Runnable task) {
+    static void executeTask(Executor target, Runnable task) {
         try {
             target.execute(task);
         } catch (RejectedExecutionException hostIsClosing) {

@@ -180,13 +180,29 @@ class AlternativesTest extends BgpSessionTestBase {
     }
 
     @Test
-    void aRejectionInsideTheRoutersOwnAggregateIsMarked() {
+    void aRejectionInsideTheRoutersOwnAggregateIsLikeAnyOther() {
         TestRouter router = establish(ALL, ALL);
-        assertThat(exchange(router, LEAK + encodeAggregate("c6336401"))).containsExactly(REJECTION);
-        assertThat(exchange(router, encodeAggregate("c0000008")))
-                .containsExactly("+6 192.0.2.0/24 [64510, 7909, 8, 64510, 7908, 2]");
-        assertThat(exchange(router, encodeUpdate("", encodePath(LEAKER), "00000007" + OTHER_PREFIX)))
-                .containsExactly("+7 203.0.113.0/24 [64510, 7908, 2]");
+        assertThat(exchange(router, encodeAggregate("c0000008") + LEAK)).containsExactly(REJECTION);
+    }
+
+    /** A rejection that depends on another router's routes changes those routes, and so oscillates. */
+    @Test
+    void aRejectionStaysWhenAnotherFrrRouterSharesTheClusterId() {
+        TestRouter sender = establish(ALL, ALL);
+        TestRouter receiver = new TestRouter(new BgpSession(settings, configuredRouter, createState()));
+        OpenMessage open = createOpen(ASN, ALL, ALL);
+        int senderId = open.routerId++;
+        exchange(receiver, encodeOpen(open) + KEEPALIVE);
+        String reflection = encodeAttribute(0x80, 9, encodeInts(senderId)) + encodeAttribute(0x80, 10, "0a090909");
+        exchange(receiver, encodeRoute(5, encodePath(64501, 64500) + reflection) + encodeWithdrawal(5));
+        assertThat(exchange(sender, ROUTE + LEAK)).containsExactly(ALTERNATIVE, REJECTION);
+        String relayedRejection = ORIGIN
+                + NEXT_HOP
+                + encodeAttribute(0x40, 2, "")
+                + encodeAttribute(0x80, 9, "c0000008")
+                + encodeAttribute(0x80, 10, encodeInts(0x0A090909, ~senderId))
+                + encodeCommunities(ASN, 7910, 1, ASN, 7908, 2);
+        assertThat(exchange(sender, encodeRoute(9, relayedRejection))).isEmpty();
     }
 
     @Test

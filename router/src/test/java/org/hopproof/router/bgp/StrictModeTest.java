@@ -62,6 +62,14 @@ class StrictModeTest extends BgpSessionTestBase {
     }
 
     @Test
+    void aRefusedRouteIsVerifiedAgainWhenTheRouterRepeatsIt() {
+        candidates.send(ROUTE);
+        reportReason(Reason.OVERLOADED);
+        candidates.send(ROUTE);
+        assertThat(verifier.announcements).hasSize(2);
+    }
+
+    @Test
     void aRouteThatWasRefusedAtTheLimitIsVerifiedOnceThereIsRoom() {
         verifier.maxWatchedRouteCount = 0;
         assertThat(exchange(candidates, ROUTE + LEAK + encodeRoute(7, encodePath(7))))
