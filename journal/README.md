@@ -123,6 +123,7 @@ the [manual](../docs/README.md) describes the present.
 - [bird-route-type](bug-bird-route-type.md): BIRD's routes were refused after the route type `prohibited` or `recursive`.
 - [blocked-committer](bug-blocked-committer.md): A host whose disk failed or hung ignored blocks, rotations, new epochs and its own removal, while it reported healthy.
 - [bmp-confederation-internal-peer](bug-bmp-confederation-internal-peer.md): Over BMP, an iBGP peer in a confederation was taken for a route server.
+- [bmp-equal-path](bug-bmp-equal-path.md): Over BMP from GoBGP, a second path with the same AS path ended a leak that the router still had.
 - [bmp-half-open-session](bug-bmp-half-open-session.md): After a BMP router's power loss, its old leaks stayed listed.
 - [bmp-interface-down](bug-bmp-interface-down.md): Over BMP the leaks of an unnumbered FRR neighbor stayed listed after its link failed.
 - [bmp-loc-rib-own-asn](bug-bmp-loc-rib-own-asn.md): Over BMP, every eBGP route of FRR 10.3's Loc-RIB was malformed, and no leak was listed.
@@ -188,6 +189,7 @@ the [manual](../docs/README.md) describes the present.
 - [incident-save-limit](bug-incident-save-limit.md): At most 500 incidents a second were saved, so a crash lost incidents that had been listed.
 - [inherited-prefix](bug-inherited-prefix.md): A route in the output of Junos or BIRD could be reported under the previous route's prefix.
 - [internal-alias-ignored](bug-internal-alias-ignored.md): In FRR a leak removed a valid IPv4 route from an IPv6 iBGP session, despite its alias.
+- [internal-alias-reflected](bug-internal-alias-reflected.md): FRR 8 reflects the next hop alias of an iBGP session, so its other clients lose the valid route of a prefix with a leak (open).
 - [interrupted-replacement](bug-interrupted-replacement.md): A replacement never completed if the leader changed while only the new replica had the entry that adds it.
 - [key-rotation-exempts-other-peerings](bug-key-rotation-exempts-other-peerings.md): The promise checker excused an unproven peering on any path through a network that was rotating its keys.
 - [key-rotation-takes-back-departed-network](bug-key-rotation-takes-back-departed-network.md): Rotating a host's key took back a network that had moved away.
@@ -227,7 +229,7 @@ the [manual](../docs/README.md) describes the present.
 - [old-disk-repeats-rotate-all](bug-old-disk-repeats-rotate-all.md): An old disk ran a queued `rotate all` again, which revived a replaced credential.
 - [old-disk-single-voter](bug-old-disk-single-voter.md): An old disk from a time with one voter made a second leader.
 - [old-disk-undoes-reset](bug-old-disk-undoes-reset.md): An old disk undid a budget reset for a querier, despite a current copy of the ledger.
-- [overlap-opens-no-sealed-answer](bug-overlap-opens-no-sealed-answer.md): During the overlap of a token rotation, the previous tokens opened no sealed answer.
+- [overlap-opens-no-sealed-answer](bug-overlap-opens-no-sealed-answer.md): During the overlap of a token rotation, the previous tokens open no sealed answer.
 - [oversized-route](bug-oversized-route.md): In FRR, a leak in an UPDATE of about 65,485 bytes or more stays in use (open).
 - [page-covering-exemption](bug-page-covering-exemption.md): The page gave no hint that the exemption of a covering prefix matches nothing.
 - [page-double-click](bug-page-double-click.md): A double-click removed two exemptions, or unblocked two queriers.
@@ -247,6 +249,7 @@ the [manual](../docs/README.md) describes the present.
 - [partial-listing](bug-partial-listing.md): `list-asns` past the limit failed, but had permanently listed a part of its ASNs.
 - [pasted-rejection](bug-pasted-rejection.md): BIRD's listing of a rejected prefix was refused as holding two routes.
 - [pre-vote-deadlock](bug-pre-vote-deadlock.md): Two healthy replicas of three never elected a leader if one had the higher term and the other the longer log.
+- [previous-tokens-outlive-overlap](bug-previous-tokens-outlive-overlap.md): The previous link tokens kept opening sealed answers after their overlap, while no host could commit.
 - [probe-counted-as-miss](bug-probe-counted-as-miss.md): A relay counted a host's probes as lookup misses, so a stall failed `SealedAnswersTest`.
 - [public-provider-at-standby](bug-public-provider-at-standby.md): A provider that had reached `public_threshold` was not exempt from the budget at the network's other hosts.
 - [pushes-without-back-pressure](bug-pushes-without-back-pressure.md): A change of a large table closed the connection of a client that was reading its results.
@@ -263,7 +266,9 @@ the [manual](../docs/README.md) describes the present.
 - [recovery-revives-lost-policy](bug-recovery-revives-lost-policy.md): A policy that a forced recovery had lost replaced a later acknowledged one.
 - [recovery-splits-change](bug-recovery-splits-change.md): A forced recovery undid the providers of an acknowledged change, and kept its customers.
 - [recovery-stops-intact-network](bug-recovery-stops-intact-network.md): A forced recovery that lost two epochs, or a key rotation, stopped a network whose disk was intact.
-- [refused-route-never-verified](bug-refused-route-never-verified.md): A router's route that was refused at the limit of watched routes was never verified again.
+- [refused-route-never-verified](bug-refused-route-never-verified.md): A router's route that was refused at the limit of watched routes was never verified again (partly open).
+- [refused-routes-close-session](bug-refused-routes-close-session.md): Past the limit of watched routes, a BMP session was closed again and again.
+- [rejection-announced](bug-rejection-announced.md): FRR announced a rejection inside an `as-set` aggregate as the network's own route.
 - [rejection-behind-tunnel](bug-rejection-behind-tunnel.md): FRR behind a TCP forwarder kept leaks that the node listed as rejected.
 - [rejoin-names-removed-hosts](bug-rejoin-names-removed-hosts.md): A host with an empty disk waited for ever if its `rejoin.json` named only removed hosts.
 - [rejoin-waits-for-unshared-network](bug-rejoin-waits-for-unshared-network.md): A host with an empty disk hung if one of its networks had no standby.
@@ -299,6 +304,8 @@ the [manual](../docs/README.md) describes the present.
 - [second-key-rotation-ignored](bug-second-key-rotation-ignored.md): `rotate keys` during an unfinished rotation reported new keys and kept the old ones.
 - [serving-while-behind](bug-serving-while-behind.md): A host kept serving a network that was behind its other hosts, so that network's routers got `no_commitment` and did not fail over.
 - [shared-cluster-id](bug-shared-cluster-id.md): FRR routers with one cluster id cannot both use the valid route of a prefix with a leak (open).
+- [shared-cluster-oscillation](bug-shared-cluster-oscillation.md): FRR routers with one cluster id flapped a prefix without end, and announced its leaks.
+- [shared-cluster-stale-conflict](bug-shared-cluster-stale-conflict.md): A leak stayed in use for an FRR router with the same cluster id that was no longer an iBGP neighbor.
 - [shared-failure-time](bug-shared-failure-time.md): After one failed question, the healthy neighbor of a stopped node was never asked again, and a provable leak was accepted.
 - [short-partition-stops-enforcement](bug-short-partition-stops-enforcement.md): A partition of a few seconds stopped enforcement, and the API returned a mode that nobody had set.
 - [slow-detour-hides-direct-link](bug-slow-detour-hides-direct-link.md): A slow link between two relays made every live question time out, although a direct link of 50 ms worked.
