@@ -113,8 +113,17 @@ public final class NodeConfig {
         }
     }
 
+    /** An existing {@code file} keeps its mode, because the webhook URL in it is a secret. */
     public void save(Path file) throws IOException {
-        DurableFiles.writePublic(file, Json.TOML.writeValueAsBytes(this));
+        byte[] content = Json.TOML.writeValueAsBytes(this);
+        if (Files.exists(file)) {
+            DurableFiles.writeSecret(
+                    file,
+                    content,
+                    replacement -> Files.setPosixFilePermissions(replacement, Files.getPosixFilePermissions(file)));
+        } else {
+            DurableFiles.writePublic(file, content);
+        }
     }
 
     /** Resolves a path that this configuration names. */

@@ -13,6 +13,7 @@ import java.util.Set;
 import java.util.stream.Stream;
 import org.hopproof.core.BadInputException;
 import org.hopproof.core.path.Asn;
+import org.hopproof.core.policy.Policy;
 import org.hopproof.daemon.NodeConfig;
 import org.hopproof.gateway.client.ClientProfile;
 import org.hopproof.net.Clock;
@@ -33,6 +34,7 @@ import org.hopproof.prover.store.DataDirectoryLock;
 import org.hopproof.prover.store.NetworkSecrets;
 import org.hopproof.prover.store.NodeStore;
 import org.hopproof.prover.store.SecretsRequest;
+import org.hopproof.prover.store.StoredCommitment;
 import org.hopproof.prover.store.StoredNetwork;
 import org.jspecify.annotations.Nullable;
 
@@ -212,6 +214,9 @@ final class Restoration {
     }
 
     private StoreContent readStore(boolean isReplacing) throws IOException {
+        if (isReplacing && (hasReadError(NodeStore.FILE_NAME) || hasReadError(NodeStore.JOURNAL_NAME))) {
+            return skipUnreadableStore();
+        }
         try (NodeStore store = files.openStore()) {
             List<StoredNetwork> networks = store.loadNetworks();
             for (StoredNetwork network : networks) {
@@ -225,9 +230,18 @@ final class Restoration {
             if (!isReplacing) {
                 throw e;
             }
-            warnings.add("The previous store is unreadable, so the node has only the networks of this backup.");
-            return StoreContent.EMPTY;
+            return skipUnreadableStore();
         }
+    }
+
+    private boolean hasReadError(String fileName) throws IOException {
+        Path file = files.getDataDirectory().resolve(fileName);
+        return Files.exists(file) && RestoreTransaction.readIntactFile(file) == null;
+    }
+
+    private StoreContent skipUnreadableStore() {
+        warnings.add("The previous store is unreadable, so the node has only the networks of this backup.");
+        return StoreContent.EMPTY;
     }
 
     private void deleteReplacedFiles(boolean isReplacing, boolean changesHostKey) throws IOException {
@@ -332,7 +346,7 @@ final class Restoration {
         List<StoredNetwork> networks = new ArrayList<>(kept.networks());
         networks.removeIf(network -> asns.contains(network.asn()));
         for (StoredNetwork saved : backup.networks()) {
-            StoredNetwork merged = keepCustomers(saved, previous.findNetwork(saved.asn()));
+            StoredNetwork merged = keepLaterChanges(saved, previous.findNetwork(saved.asn()));
             networks.add(
                     savedLimits != null && isForeign(saved, previous, hasOtherKey)
                             ? keepLimits(merged, selectLimits(saved.asn(), previous, savedLimits))
@@ -367,13 +381,27 @@ final class Restoration {
                 : savedLimits.selectStricter(files.config().budget);
     }
 
-    /** The replaced store may have later changes of customers, which the log does not show. */
-    private static StoredNetwork keepCustomers(StoredNetwork saved, @Nullable StoredNetwork replaced) {
-        return replaced == null
-                        || !Arrays.equals(
-                                replaced.keys().getSigningKey(), saved.keys().getSigningKey())
-                ? saved
-                : saved.withCustomerEdits(saved.customerEdits().merge(replaced.customerEdits()));
+    /**
+     * The replaced store may have later changes of customers, which the log does not show. Its later commitments of the
+     * backup's providers and peers stay with them, because an epoch that precedes a change of customers cannot be derived after it.
+     */
+    private static StoredNetwork keepLaterChanges(StoredNetwork saved, @Nullable StoredNetwork replaced) {
+        if (replaced == null
+                || !Arrays.equals(replaced.keys().getSigningKey(), saved.keys().getSigningKey())) {
+            return saved;
+        }
+        StoredNetwork merged = saved.withCustomerEdits(saved.customerEdits().merge(replaced.customerEdits()));
+        Policy savedPolicy = saved.findLatestPolicy();
+        List<StoredCommitment> laterRows = replaced.commitments().stream()
+                .filter(row -> savedPolicy != null && savedPolicy.hasSameCommittedLists(row.policy()))
+                .filter(row -> saved.commitments().stream().allMatch(savedRow -> savedRow.epoch() < row.epoch()))
+                .toList();
+        // The log selects the current row by its root. No other row may be appended again.
+        return laterRows.isEmpty()
+                ? merged
+                : merged.withCommitments(Stream.concat(saved.commitments().stream(), laterRows.stream())
+                                .toList())
+                        .withPendingFence(StoredNetwork.VOID_FENCE);
     }
 
     /** A network that joins a host with another {@code [budget]} table takes its own limits along, as an override. */
@@ -396,7 +424,8 @@ final class Restoration {
             needsArchive = true;
             config.budget = stricter;
             config.save(configFile);
-            warnings.add("[budget] in " + configFile + " now has the stricter of its limits and the backup's.");
+            warnings.add("[budget] in " + configFile + " now has the stricter of its limits and the backup's."
+                    + " The file's comments remain only in its archived copy.");
         }
     }
 

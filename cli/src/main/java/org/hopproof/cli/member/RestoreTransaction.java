@@ -1,9 +1,11 @@
 package org.hopproof.cli.member;
 
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -16,6 +18,7 @@ import org.hopproof.prover.replication.RejoinFile;
 import org.hopproof.prover.replication.SharedSettings;
 import org.hopproof.prover.store.Access;
 import org.hopproof.prover.store.NodeStore;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Makes a restore atomic, although a node's files may be on two disks. A snapshot of them is the undo log: while it has the
@@ -111,8 +114,34 @@ final class RestoreTransaction {
             }
         } else if (!Files.exists(source)) {
             deletePath(target);
-        } else if (!Files.exists(target) || Files.mismatch(source, target) >= 0) {
-            DurableFiles.writeSecret(target, Files.readAllBytes(source));
+        } else {
+            mirrorFile(source, target);
+        }
+    }
+
+    /** A {@code source} with a read error cannot be copied, so a hard link preserves it. */
+    private static void mirrorFile(Path source, Path target) throws IOException {
+        if (Files.exists(target) && Files.isSameFile(source, target)) {
+            return;
+        }
+        byte[] content = readIntactFile(source);
+        if (content == null) {
+            Files.deleteIfExists(target);
+            Files.createLink(target, source);
+            syncParent(target);
+        } else if (!Files.exists(target) || !Arrays.equals(content, readIntactFile(target))) {
+            DurableFiles.writeSecret(target, content);
+        }
+    }
+
+    /** Returns null if {@code file} opens but a read fails, as on a bad sector. */
+    static byte @Nullable [] readIntactFile(Path file) throws IOException {
+        try (InputStream input = Files.newInputStream(file)) {
+            try {
+                return input.readAllBytes();
+            } catch (IOException e) {
+                return null;
+            }
         }
     }
 
