@@ -10,7 +10,9 @@ Only such a host decides routes, serves reads or edits the policy.
 - To drop a host, the committer first raises the fence by 4. It does so whenever a call to that host fails, so the entry does not depend on a change.
 - A change is pending until all hosts of the set have it and a later sync shows the same fence. A host that takes over adopts the pending change that it holds,
   and its new set voids any other. So no takeover has to replace the whole list, and none can drop an acknowledged edit.
-- A committer raises the fence by 2 at each start, which voids its earlier process's appends. The lag of 2 keeps the standby in sync if it dies right afterwards.
+- A committer raises the fence by 2 at each start, which voids its earlier process's appends. It does so once the standbys have the set of the present fence, so the lag of 2 keeps them in sync if it dies right afterwards.
+- A committer saves the fence that an exclusion leads to before it appends it. One that starts 4 or more behind the log without that record is out of sync.
+- A standby that is out of sync and cannot reach its committer changes no secrets, except to remove hosts.
 - A host that is out of sync records that before it takes over. It recovers from the copy of a host that was in sync, fetched after the takeover, or by a policy with all three lists.
 
 The fence is raised by takeovers to a standby and back, in one request. Version 0.3.0 replays those, and would stop at a new command.

@@ -376,7 +376,8 @@ final class Committer {
 
     private void raiseFences(List<Task> tasks, Round round) throws IOException, InterruptedException {
         List<NetworkState> owners = tasks.stream()
-                .filter(task -> task.step() == Step.RAISE_FENCE)
+                .filter(task ->
+                        task.step() == Step.RAISE_FENCE && !task.network().isUnsaved())
                 .map(Task::network)
                 .toList();
         for (int start = 0; start < owners.size(); start += MAX_FENCE_RAISE_COUNT) {

@@ -26,11 +26,20 @@ final class CustomerSearch {
         NOT_FOUND
     }
 
+    private enum Reply {
+        IN_SYNC,
+        OUT_OF_SYNC,
+        /** The sender runs version 0.3.0 or earlier, and does not know whether a committer has excluded it. */
+        WITHOUT_SET,
+        FAILED
+    }
+
     private final Prover prover;
     private final FormerHosts formerHosts;
     private int fence = -1;
-    private List<CompletableFuture<Boolean>> replies = List.of();
+    private List<CompletableFuture<Reply>> replies = List.of();
     private boolean isRunning;
+    private boolean hasAllReplies;
     private long endNanos;
     private Result result = Result.WAITING;
     private @Nullable LogView startView;
@@ -53,10 +62,26 @@ final class CustomerSearch {
         if (isRunning && replies.stream().allMatch(CompletableFuture::isDone)) {
             isRunning = false;
             endNanos = round.nowNanos();
-            result = replies.stream().anyMatch(CompletableFuture::join) ? Result.FOUND : Result.NOT_FOUND;
+            List<Reply> finished = replies.stream().map(CompletableFuture::join).toList();
+            hasAllReplies = !finished.contains(Reply.FAILED);
+            boolean isFound = finished.contains(Reply.IN_SYNC)
+                    || (finished.contains(Reply.WITHOUT_SET) && hasAllReplies && !hasRemovedHost());
+            result = isFound ? Result.FOUND : Result.NOT_FOUND;
             foundView = result == Result.FOUND ? startView : foundView;
         }
         return result;
+    }
+
+    /** Returns whether a host of the local set has been removed, with any changes that only it had. */
+    private boolean hasRemovedHost() {
+        StoredNetwork network = prover.getNetwork();
+        return network.inSyncSet().hosts().stream()
+                .anyMatch(host -> network.secrets().findHostPosition(host) < 0);
+    }
+
+    /** Returns whether the latest finished search has merged the copy of every other host. */
+    boolean hasAllReplies() {
+        return hasAllReplies;
     }
 
     /** Returns the latest view before whose sync all acknowledged changes are merged, or null. */
@@ -80,16 +105,19 @@ final class CustomerSearch {
         replies.forEach(reply -> reply.thenRun(round.wakeUp()));
     }
 
-    /** Completes with whether {@code sender} was in sync. */
-    private CompletableFuture<Boolean> mergeReply(
+    private CompletableFuture<Reply> mergeReply(
             Fingerprint sender, CompletableFuture<StoredNetwork> reply, Round round) {
         int minFence = prover.getNetwork().inSyncSet().minFence();
-        return reply.thenCompose(copy -> {
-                    InSyncSet set = copy.inSyncSet();
-                    boolean isInSync =
-                            set.hosts().isEmpty() || (set.hosts().contains(sender) && set.fence() >= minFence);
-                    return prover.mergeFetchedCopy(sender, copy, round).thenApply(merged -> isInSync);
-                })
-                .exceptionally(failure -> false);
+        return reply.thenCompose(copy -> prover.mergeFetchedCopy(sender, copy, round)
+                        .thenApply(merged -> classifyReply(sender, copy.inSyncSet(), minFence)))
+                .exceptionally(failure -> Reply.FAILED);
+    }
+
+    /** Call it after the merge, which clears the local set if the committer issues none. */
+    private Reply classifyReply(Fingerprint sender, InSyncSet set, int minFence) {
+        if (set.hosts().isEmpty()) {
+            return prover.getNetwork().inSyncSet().hosts().isEmpty() ? Reply.IN_SYNC : Reply.WITHOUT_SET;
+        }
+        return set.hosts().contains(sender) && set.fence() >= minFence ? Reply.IN_SYNC : Reply.OUT_OF_SYNC;
     }
 }

@@ -97,14 +97,17 @@ final class InSyncTracker {
     boolean updateSet(LoggedNetwork logged, Round round, boolean isMoveRequested) {
         StoredNetwork network = prover.getNetwork();
         boolean isCommitter = round.host().equals(logged.findCommitter());
-        if (!hasSeenLog) {
-            hasSeenLog = true;
-            startFence = isCommitter && !logged.listStandbys().isEmpty() ? logged.getFence() : -1;
-        }
         if (logged.getFence() != exclusionFence) {
             excludedHosts.clear();
         }
         InSyncSet set = network.inSyncSet().limitFence(logged.getFence()).dropConfirmed(network.customerEdits());
+        if (!hasSeenLog) {
+            hasSeenLog = true;
+            startFence = isCommitter && !logged.listStandbys().isEmpty() ? logged.getFence() : -1;
+            if (isCommitter && !isMoveRequested && hasMissedExclusion(set, logged)) {
+                set = set.raiseMinFence(logged.getFence() - EXCLUSION_INCREMENT + 1);
+            }
+        }
         boolean isInSync = set.includesHost(round.host(), logged.getFence(), isCommitter);
         if (!isCommitter) {
             set = recordExclusion(set, logged, round, isMoveRequested);
@@ -126,6 +129,11 @@ final class InSyncTracker {
         }
         publishStatus(logged, round, isCommitter);
         return hasChanged;
+    }
+
+    /** Returns whether a committer that starts with {@code set} has an old disk, or a copy from a host that it may have excluded. */
+    private static boolean hasMissedExclusion(InSyncSet set, LoggedNetwork logged) {
+        return logged.getFence() - set.fence() >= EXCLUSION_INCREMENT && logged.getFence() != set.plannedFence();
     }
 
     private InSyncSet recordExclusion(InSyncSet set, LoggedNetwork logged, Round round, boolean isMoveRequested) {
@@ -159,9 +167,10 @@ final class InSyncTracker {
         Result result = search.pollResult(logged, round);
         StoredNetwork network = prover.getNetwork();
         InSyncSet set = network.inSyncSet();
-        boolean hasNoOtherSource = set.hosts().isEmpty()
-                || formerHosts.wasOnlyHostInSync(network)
-                || (formerHosts.listHosts(network).isEmpty() && !prover.hasPartners());
+        // The backup's set may have grown since under the same fence, which only the other hosts know.
+        boolean hasNoOtherSource =
+                (search.hasAllReplies() && (set.hosts().isEmpty() || formerHosts.wasOnlyHostInSync(network)))
+                        || (formerHosts.listHosts(network).isEmpty() && !prover.hasPartners());
         return result == Result.NOT_FOUND && hasNoOtherSource && set.fence() >= set.minFence() ? Result.FOUND : result;
     }
 
@@ -179,7 +188,7 @@ final class InSyncTracker {
                 hosts.add(host);
             }
         }
-        return set.merge(new InSyncSet(logged.getFence(), Set.copyOf(hosts), set.pendingEdits(), 0));
+        return set.merge(new InSyncSet(logged.getFence(), Set.copyOf(hosts), set.pendingEdits(), 0, 0));
     }
 
     private void publishStatus(LoggedNetwork logged, Round round, boolean isCommitter) {
@@ -238,8 +247,30 @@ final class InSyncTracker {
                 && synced.getFence() == prover.getNetwork().inSyncSet().fence();
     }
 
+    /** Returns whether this host is out of sync, and has yet to find out whether it reaches its committer. */
+    boolean isProbingCommitter(LoggedNetwork logged, Round round) {
+        Partner committer = prover.findCommitterPartner();
+        return !isInSync()
+                && committer != null
+                && (!committer.isUp() || search.pollResult(logged, round) == Result.WAITING);
+    }
+
     /**
-     * Returns whether the fence must be raised now.
+     * Returns whether this host is an excluded standby that cannot reach its committer. A change of secrets here would
+     * outdate that host, which may be the only one in sync, and so leave no host that decides routes.
+     */
+    boolean isCutOffFromCommitter() {
+        Partner committer = prover.findCommitterPartner();
+        return !isInSync() && committer != null && committer.isDown();
+    }
+
+    /** Returns whether an append of this committer's earlier process may still be accepted. */
+    boolean needsStartRaise(LoggedNetwork logged) {
+        return logged.getFence() == startFence && !logged.listStandbys().isEmpty();
+    }
+
+    /**
+     * Returns whether the fence must be raised now. The prover's network must be saved before that.
      *
      * @param mayRaise whether this host is a committer that can decide routes, and has no change that the raise would void
      * @param isAwaitingCopies whether a change waits in {@link #pollCopies}, which a busy host may delay only for a time
@@ -263,11 +294,12 @@ final class InSyncTracker {
             Set<Fingerprint> hosts = new HashSet<>(excludedHosts);
             hosts.addAll(lostHosts);
             plannedRaise = new FenceRaise(logged.getFence(), EXCLUSION_INCREMENT, hosts);
+            StoredNetwork network = prover.getNetwork();
+            prover.setNetwork(network.withInSyncSet(
+                    network.inSyncSet().withPlannedFence(logged.getFence() + EXCLUSION_INCREMENT)));
         }
-        if (plannedRaise == null
-                && mayRaise
-                && logged.getFence() == startFence
-                && !logged.listStandbys().isEmpty()) {
+        // A standby that lacks the set of the present fence would take this raise for an exclusion.
+        if (mayRaise && needsStartRaise(logged) && listLaggingHosts(logged).isEmpty() && plannedRaise == null) {
             plannedRaise = new FenceRaise(startFence, START_INCREMENT, Set.of());
         }
         return plannedRaise != null;

@@ -88,6 +88,7 @@ final class NetworkState {
     private final InSyncTracker inSyncTracker;
     private final HistoryReader historyReader;
     private boolean isMoveRequested;
+    private boolean hasQueuedRemoval;
     private boolean isUnsaved;
 
     /** Whether the trees could not be built, because the log held retired keys. */
@@ -119,7 +120,13 @@ final class NetworkState {
     /** Sets what commands have left in the store. */
     void setStoreRequests(List<SecretsRequest.Queued> queued, boolean isMove) {
         storeRequests.setQueue(queued);
+        hasQueuedRemoval =
+                queued.stream().anyMatch(entry -> isRemoval(entry.request().kind()));
         isMoveRequested = isMove;
+    }
+
+    private static boolean isRemoval(SecretsRequest.Kind kind) {
+        return kind == SecretsRequest.Kind.REMOVE_HOST || kind == SecretsRequest.Kind.REVOKE_ALL;
     }
 
     StoreRequests getStoreRequests() {
@@ -362,11 +369,13 @@ final class NetworkState {
         boolean isAcknowledging = requests.resolveActive(logged, round, needsNewEpoch);
         boolean ordersCustomers = isCommitter && current != null && !isPending && inSyncTracker.isInSync();
         boolean hasPendingEdits = ordersCustomers && network.inSyncSet().hasPendingEdits();
+        boolean needsStartRaise = ordersCustomers && inSyncTracker.needsStartRaise(logged);
         if (inSyncTracker.planFenceRaise(
-                logged, round, ordersCustomers, hasPendingEdits || requests.hasActiveEdits())) {
+                logged, round, ordersCustomers, needsStartRaise || hasPendingEdits || requests.hasActiveEdits())) {
+            isUnsaved |= !prover.getNetwork().inSyncSet().equals(network.inSyncSet());
             return Step.RAISE_FENCE;
         }
-        if (isAcknowledging) {
+        if (isAcknowledging || needsStartRaise) {
             return Step.WAIT;
         }
         if (hasPendingEdits) {
@@ -395,7 +404,7 @@ final class NetworkState {
             return Step.COMMIT_POLICY;
         }
         SecretsRequest.Queued queued = storeRequests.findNext(logged);
-        if (queued != null) {
+        if (queued != null && (!inSyncTracker.isCutOffFromCommitter() || hasQueuedRemoval)) {
             return selectQueuedStep(queued.request().kind(), logged, round, keys);
         }
         Step step = isCommitter ? selectMaintenance(round, keys) : selectStandbyStep(round);
@@ -411,6 +420,15 @@ final class NetworkState {
                 return Step.WAIT;
             }
             next.needsTakeover &= !isCommitter;
+            if (next.needsTakeover && next.request instanceof ChangeRequest.OfSecrets) {
+                if (inSyncTracker.isCutOffFromCommitter()) {
+                    next.request.result().completeExceptionally(createOutOfSyncFailure());
+                    return Step.WAIT;
+                }
+                if (inSyncTracker.isProbingCommitter(logged, round)) {
+                    return Step.WAIT;
+                }
+            }
             return next.needsTakeover ? Step.TAKE_OVER : Step.SERVE_REQUEST;
         }
         if (recommitTimer.isDue(trees.getCurrent(), round, isCommitter)) {
@@ -436,12 +454,12 @@ final class NetworkState {
 
     private Step selectQueuedStep(SecretsRequest.Kind kind, LoggedNetwork logged, Round round, NetworkKeys keys) {
         // The host that leaves may have the only copy of the commitment, or of a change of customers.
-        boolean isRemoval = kind == SecretsRequest.Kind.REMOVE_HOST || kind == SecretsRequest.Kind.REVOKE_ALL;
+        boolean isRemoval = isRemoval(kind);
         if (isRemoval && !logged.isOutdated(prover.getNetwork()) && isAwaitingCommitment(logged, round)) {
             return Step.WAIT;
         }
         if (!isCommitter(logged, round)) {
-            return Step.TAKE_OVER;
+            return !isRemoval && inSyncTracker.isProbingCommitter(logged, round) ? Step.WAIT : Step.TAKE_OVER;
         }
         if (isRemoval && prover.getInSyncStatus().isAwaited()) {
             return Step.WAIT;
@@ -682,10 +700,14 @@ final class NetworkState {
 
     private void checkInSync() {
         if (!inSyncTracker.isInSync()) {
-            throw prover.createFailure("this host may lack a change of customers, and a host that would have it is"
-                    + " unreachable. Nothing has changed; try again, or send the change to that host. If it is lost, remove"
-                    + " it with 'hopproof standby remove', and run 'hopproof policy set' with all three lists");
+            throw createOutOfSyncFailure();
         }
+    }
+
+    private ProverUnavailableException createOutOfSyncFailure() {
+        return prover.createFailure("this host may lack a change of customers, and a host that would have it is"
+                + " unreachable. Nothing has changed; try again, or send the change to that host. If it is lost, remove"
+                + " it with 'hopproof standby remove', and run 'hopproof policy set' with all three lists");
     }
 
     private @Nullable Change prepareForwarded(ChangeRequest.Forwarded request, LoggedNetwork logged, Round round) {

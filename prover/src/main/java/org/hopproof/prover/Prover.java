@@ -169,7 +169,8 @@ public final class Prover {
                             partner.isEmpty(),
                             host.fingerprint().equals(committerHost),
                             partner.map(Partner::isUp).orElse(true),
-                            partner.map(other -> other.hasCopy(asn)).orElse(status.epoch() > 0));
+                            partner.map(other -> other.hasCopy(asn))
+                                    .orElse(status.epoch() > 0 && inSyncStatus.isInSync()));
                 })
                 .toList();
     }

@@ -92,7 +92,7 @@ public final class ReadBarrier {
                 });
     }
 
-    /** Raises {@link ProverUnavailableException} unless this host, or one that has sent its copy, is in sync. */
+    /** Raises {@link ProverUnavailableException} unless this host is in sync, or one that has sent a copy with a set. */
     private void checkInSync(Prover prover, Map<Partner, CompletableFuture<List<StoredNetwork>>> copies) {
         LoggedNetwork logged = LoggedNetwork.find(mirror.getView().directory(), prover.getAsn());
         if (logged != null
@@ -100,8 +100,9 @@ public final class ReadBarrier {
                 && !logged.isInSync(prover.getNetwork(), host)
                 && copies.entrySet().stream()
                         .noneMatch(entry -> entry.getValue().join().stream()
-                                .anyMatch(copy -> logged.isInSync(
-                                        copy, entry.getKey().getHost().fingerprint())))) {
+                                .anyMatch(copy -> !copy.inSyncSet().hosts().isEmpty()
+                                        && logged.isInSync(
+                                                copy, entry.getKey().getHost().fingerprint())))) {
             throw prover.createFailure(InSyncStatus.OUT_OF_SYNC.describeCause());
         }
     }

@@ -16,8 +16,10 @@ import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.hopproof.core.policy.Policy;
 import org.hopproof.core.policy.Relation;
+import org.hopproof.net.FileTrees;
 import org.hopproof.net.Fingerprint;
 import org.hopproof.prover.ProverFixture.TestHost;
+import org.hopproof.prover.store.StoredNetwork;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -55,6 +57,7 @@ class CustomerFaultTest extends StandbyTestBase {
             for (int step = 0; step < 3; step++) {
                 runOperation(random.nextBoolean() ? selectHost() : findCommitter());
                 checkDecidingHosts();
+                checkAvailability();
             }
             if (random.nextInt(4) > 0) {
                 repairAll();
@@ -62,6 +65,68 @@ class CustomerFaultTest extends StandbyTestBase {
         }
         repairAll();
         assertThat(acknowledgedCount).isPositive();
+        failCommitterStarts();
+        blockAtExcludedStandby();
+        revertCommitterDiskAfterExclusion();
+    }
+
+    private void failCommitterStarts() throws IOException {
+        TestHost committer = findCommitter();
+        committer.stop();
+        for (int remaining = 2 + random.nextInt(2); remaining > 0; remaining--) {
+            failStart(committer);
+        }
+        checkDecidingHosts();
+        waitUntilAnyHostDecides();
+        repairAll();
+    }
+
+    private void blockAtExcludedStandby() throws Exception {
+        TestHost standby = hosts.get((hosts.indexOf(findCommitter()) + 1 + random.nextInt(2)) % hosts.size());
+        isolateHost(standby);
+        waitUntilExcluded(standby);
+        runChange(standby, -1, () -> standby.getProver(1).getBudget().setBlocked(nextAsn++, true));
+        checkDecidingHosts();
+        checkAvailability();
+        repairAll();
+    }
+
+    private void revertCommitterDiskAfterExclusion() throws Exception {
+        TestHost committer = findCommitter();
+        setPartitioned(true);
+        changeCustomer(committer, nextAsn++, true, -1);
+        committer.stop();
+        Path currentDisk = Path.of(committer.dataDirectory + "-current");
+        FileTrees.copySecret(committer.dataDirectory, currentDisk);
+        setPartitioned(false);
+        restartOn(committer, oldDisks.get(committer));
+        waitUntil(committer.getProver(1)::hasMergedAllPartners);
+        checkDecidingHosts();
+        restartOn(committer, currentDisk);
+        repairAll();
+    }
+
+    /**
+     * Some host must decide routes if all run, whatever the partition, or if one runs that has every acknowledged change
+     * and is not excluded. An excluded host cannot know whether it has them.
+     */
+    private void checkAvailability() {
+        LoggedNetwork logged = getLogged();
+        boolean hasCurrentHost = hosts.stream()
+                .filter(host -> host.group != null)
+                .anyMatch(host -> {
+                    StoredNetwork network = host.getProver(1).getNetwork();
+                    return logged.isInSync(network, host.fingerprint)
+                            && !logged.isOutdated(network)
+                            && logged.findCurrentRow(network) != null;
+                });
+        if (hasCurrentHost || hosts.stream().allMatch(host -> host.group != null)) {
+            waitUntilAnyHostDecides();
+        }
+    }
+
+    private void waitUntilAnyHostDecides() {
+        waitUntil(() -> hosts.stream().anyMatch(host -> host.group != null && findDecidingPolicy(host) != null));
     }
 
     private TestHost selectHost() {

@@ -7,12 +7,17 @@ import static org.hopproof.prover.ProverFixture.NONE;
 import static org.hopproof.prover.ProverFixture.asns;
 
 import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.hopproof.core.policy.Policy;
+import org.hopproof.net.KnownIssue;
 import org.hopproof.prover.ProverFixture.TestHost;
+import org.hopproof.prover.replication.FormerHosts;
 import org.hopproof.prover.store.Access;
 import org.hopproof.prover.store.Database;
+import org.hopproof.prover.store.InSyncSet;
 import org.hopproof.prover.store.NodeStore;
 import org.hopproof.prover.store.SecretsRequest;
 import org.junit.jupiter.api.Test;
@@ -81,6 +86,8 @@ class InSyncSetTest extends StandbyTestBase {
         fixture.advanceClock(FRESHNESS_LIMIT);
 
         waitUntil(() -> withCustomers(5).equals(findDecidingPolicy(second)));
+        // It would stop with the committer, so its status must not invite an upgrade of that host.
+        assertThat(second.getProver(1).getHosts()).anyMatch(host -> host.isLocal() && !host.isCurrent());
     }
 
     private static void failWrites(TestHost host) throws IOException {
@@ -149,6 +156,48 @@ class InSyncSetTest extends StandbyTestBase {
     }
 
     @Test
+    void standbyKeepsDecidingWhileItsCommitterFailsToStart() throws IOException {
+        first.stop();
+        for (int attempt = 0; attempt < 3; attempt++) {
+            failStart(first);
+        }
+        fixture.advanceClock(FRESHNESS_LIMIT);
+
+        assertThat(getLogged().isInSync(second.getProver(1).getNetwork(), second.fingerprint))
+                .isTrue();
+        waitUntil(() -> withCustomers().equals(findDecidingPolicy(second)));
+    }
+
+    @Test
+    void cutOffStandbyRefusesAChangeOfSecretsThatWouldStopItsCommitter() {
+        setPartitioned(true);
+        waitUntilExcluded(second);
+        assertThatThrownBy(second.getProver(1).getBudget().setBlocked(7, true)::join)
+                .hasMessageContaining("Nothing has changed");
+        fixture.advanceClock(FRESHNESS_LIMIT);
+
+        waitUntil(() -> withCustomers().equals(findDecidingPolicy(first)));
+    }
+
+    @Test
+    void cutOffStandbyDefersAQueuedRequestUntilItReachesItsCommitter() throws IOException {
+        setPartitioned(true);
+        waitUntilExcluded(second);
+        try (NodeStore store = NodeStore.open(second.dataDirectory)) {
+            second.stop();
+            SecretsRequest.Queued queued =
+                    store.addRequest(1, SecretsRequest.replaceCredential(Access.ROUTER, "router"));
+            second.start();
+            // This request is served only after the queued one has been applied or deferred.
+            assertThatThrownBy(addCustomer(second, 5)::join).hasMessageContaining("Nothing has changed");
+            assertThat(getLogged().findCommitter()).isEqualTo(first.fingerprint);
+
+            setPartitioned(false);
+            waitUntil(() -> !store.hasRequest(queued));
+        }
+    }
+
+    @Test
     void excludedStandbyDecidesNothingAfterItsCommitterDiesUntilItGetsAllLists() throws IOException {
         second.stop();
         first.getProver(1).setPolicy(withCustomers(5)).join();
@@ -171,9 +220,10 @@ class InSyncSetTest extends StandbyTestBase {
 
     @Test
     void excludedHostThatTookOverFetchesTheChangesThatItMissed() throws IOException {
+        TestHost third = addStandby();
         setPartitioned(true);
         first.getProver(1).setPolicy(withCustomers(5)).join();
-        submitRequest(second, SecretsRequest.replaceCredential(Access.ROUTER, "router"));
+        submitRequest(second, SecretsRequest.removeHost(third.fingerprint));
         fixture.advanceClock(FRESHNESS_LIMIT);
         assertRefusesRoutes(second);
 
@@ -197,6 +247,98 @@ class InSyncSetTest extends StandbyTestBase {
                     host.group.getAnswerCheck().getStatus(host.getProver(1)).equals(InSyncStatus.OUT_OF_SYNC));
             assertRefusesRoutes(host);
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void committerThatHasLostTheRecordOfAnExclusionDecidesNothing(boolean isDiskEmpty) throws IOException {
+        Path oldDisk = copyDisk(first);
+        addCustomer(first, 4).join();
+        second.syncFailure = new IOException("the log is unreachable");
+        setPartitioned(true);
+        addCustomer(first, 5).join();
+        first.stop();
+        restartOn(first, isDiskEmpty ? null : oldDisk);
+        second.syncFailure = null;
+        setPartitioned(false);
+        waitUntil(() -> first.getProver(1).hasAllCopies() && second.getProver(1).hasAllCopies());
+        fixture.advanceClock(FRESHNESS_LIMIT);
+
+        List.of(first, second)
+                .forEach(host -> assertThat(findDecidingPolicy(host)).isNull());
+        first.getProver(1).setPolicy(withCustomers(4, 5)).join();
+        List.of(first, second)
+                .forEach(host -> waitUntil(() -> withCustomers(4, 5).equals(findDecidingPolicy(host))));
+    }
+
+    /** Stops the committer once the log has its exclusion of {@code excluded}, and before it saves or copies the next set. */
+    private void crashAfterExclusion(TestHost excluded) throws IOException {
+        addCustomer(first, 5).join();
+        int fence = getLoggedFence();
+        first.fenceAppender = commands -> {
+            first.syncFailure = new IOException("the log is unreachable");
+            setPartitioned(true);
+            return fixture.log.append(commands);
+        };
+        isolateHost(excluded);
+        waitUntil(() -> getLoggedFence() > fence);
+        first.stop();
+        first.syncFailure = null;
+        first.fenceAppender = fixture.log::append;
+    }
+
+    @Test
+    void committerThatCrashesDuringAnExclusionDecidesAfterItsRestart() throws IOException {
+        crashAfterExclusion(second);
+        first.start();
+
+        waitUntil(() -> withCustomers(5).equals(findDecidingPolicy(first)));
+    }
+
+    @Test
+    @KnownIssue
+    void secondHostSurvivesACommitterThatCrashesWhileItExcludesTheThird() throws IOException {
+        crashAfterExclusion(addStandby());
+        second.mirror.syncNow().join();
+        fixture.advanceClock(FRESHNESS_LIMIT);
+
+        assertThat(findDecidingPolicy(second)).isEqualTo(withCustomers(5));
+    }
+
+    @Test
+    void copyWithoutASetDoesNotConfirmAnExcludedStandby() throws IOException {
+        TestHost third = addStandby();
+        isolateHost(first);
+        addCustomer(first, 5).join();
+        waitUntilExcluded(second);
+        first.stop();
+        third.stop();
+        // A host of version 0.3.0 stores no set, and merges none.
+        try (NodeStore store = NodeStore.open(third.dataDirectory)) {
+            store.saveNetworks(List.of(second.getProver(1).getNetwork().withInSyncSet(InSyncSet.NONE)));
+        }
+        failWrites(third);
+        third.startAsync();
+        waitUntil(() -> second.getProver(1).getPartners().stream()
+                .anyMatch(partner -> partner.getHost().fingerprint().equals(third.fingerprint)
+                        && partner.fetchCopy(1)
+                                .handle((copy, failure) -> failure == null)
+                                .join()));
+
+        assertThatThrownBy(second.group.getReadBarrier().awaitCurrent(second.getProver(1))::join)
+                .hasMessageContaining("may lack a change of customers");
+        CustomerSearch search = new CustomerSearch(second.getProver(1), new FormerHosts(second.dataDirectory));
+        Round round = new Round(
+                second.mirror.getView(),
+                null,
+                second.fingerprint,
+                0,
+                0,
+                null,
+                () -> {},
+                (sender, copies) -> CompletableFuture.completedFuture(null));
+        waitUntil(() -> search.pollResult(getLogged(), round) != CustomerSearch.Result.WAITING);
+        assertThat(search.pollResult(getLogged(), round)).isEqualTo(CustomerSearch.Result.NOT_FOUND);
     }
 
     @Test

@@ -17,6 +17,7 @@ import org.hopproof.prover.replication.MoveFile;
 import org.hopproof.prover.store.Access;
 import org.hopproof.prover.store.NodeStore;
 import org.hopproof.prover.store.SecretsRequest;
+import org.hopproof.prover.store.StoredNetwork;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -52,6 +53,27 @@ class MoveDataLossTest extends StandbyTestBase {
         first.start();
         waitUntilMoved(withCustomers(9));
         assertThat(fixture.getLoggedEpoch(1)).isEqualTo(1);
+    }
+
+    @Test
+    void moveWaitsForAStandbyThatWasExcludedAtTheTimeOfTheBackup() throws IOException {
+        second.stop();
+        addCustomer(first, 8).join();
+        StoredNetwork backup = first.getProver(1).getNetwork();
+        MoveFile.saveKey(moved.dataDirectory, first.replication.identity(), List.of(backup));
+        try (NodeStore store = NodeStore.open(moved.dataDirectory)) {
+            store.saveNetworks(List.of(backup));
+        }
+        second.start();
+        waitUntilReplicated();
+        addCustomer(first, 9).join();
+        first.stop();
+        second.stop();
+        moved.start();
+        assertThat(moved.getProver(1).getStatus()).isEqualTo(InSyncStatus.OUT_OF_SYNC);
+
+        second.start();
+        waitUntilMoved(withCustomers(8, 9));
     }
 
     /** A host of version 0.3.0 binds itself again unless its secrets are outdated. */

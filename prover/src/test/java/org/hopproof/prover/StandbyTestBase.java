@@ -23,6 +23,7 @@ import java.util.stream.Stream;
 import org.hopproof.core.policy.Policy;
 import org.hopproof.log.directory.Directory;
 import org.hopproof.log.directory.HostRecord;
+import org.hopproof.log.directory.Outcome;
 import org.hopproof.net.Address;
 import org.hopproof.net.Clock;
 import org.hopproof.net.FileTrees;
@@ -172,6 +173,22 @@ abstract class StandbyTestBase extends ProverTestBase {
         FileTrees.copySecret(host.dataDirectory, copy);
         host.start();
         return copy;
+    }
+
+    /** Starts a stopped committer, and stops it at its first raise of the fence. The log gets that unless it is an exclusion. */
+    void failStart(TestHost host) throws IOException {
+        CompletableFuture<Void> raise = new CompletableFuture<>();
+        host.fenceAppender = commands -> {
+            setPartitioned(true);
+            CompletableFuture<List<Outcome>> outcomes = commands.size() < InSyncTracker.EXCLUSION_INCREMENT
+                    ? fixture.log.append(commands)
+                    : CompletableFuture.failedFuture(new IOException("the host has stopped"));
+            return outcomes.whenComplete((unused, failure) -> raise.complete(null));
+        };
+        host.startAsync();
+        waitUntil(raise::isDone);
+        host.stop();
+        host.fenceAppender = fixture.log::append;
     }
 
     /** A null {@code disk} is an empty one. */

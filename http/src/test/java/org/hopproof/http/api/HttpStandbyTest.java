@@ -40,6 +40,7 @@ import org.hopproof.net.Transport;
 import org.hopproof.net.WallClock;
 import org.hopproof.node.Host;
 import org.hopproof.node.HostSettings;
+import org.hopproof.prover.Prover;
 import org.hopproof.prover.budget.BudgetSettings;
 import org.hopproof.prover.replication.RejoinFile;
 import org.hopproof.prover.replication.Replicator;
@@ -106,6 +107,10 @@ class HttpStandbyTest {
         committer.changePolicy("add_customers = [64503]");
         assertSameResponse("policy");
         committer.changePolicy("remove_customers = [64503]");
+        assertSameResponse("policy/suggestion");
+        saveUnreplicatedCustomers(64503);
+        assertSameResponse("policy");
+        saveUnreplicatedCustomers();
         assertSameResponse("policy/suggestion");
         committer.changePolicy("add_providers = [64503]");
         assertSameResponse("tokens");
@@ -183,11 +188,12 @@ class HttpStandbyTest {
     void marksAPolicyThatMayLackCustomersAndRefusesToWriteItBack() throws Exception {
         committer.isBlocked = false;
         standby.blockOutgoingCalls();
-        committer.changePolicy("add_customers = [64503]");
-        waitUntil(() -> standby.host.findNode(ASN).getProver().isNeighborListed(64503));
+        committer.changePolicy("add_customers = [64502]");
+        waitUntil(() -> standby.host.findNode(ASN).getProver().isNeighborListed(64502));
         // The second change is acknowledged after the standby has the in-sync set that names it again.
-        committer.changePolicy("add_customers = [64503]");
+        committer.changePolicy("add_customers = [64502]");
         ObjectNode policy = standby.client.get("policy", ObjectNode.class);
+        committer.changePolicy("add_customers = [64503]");
 
         assertThatThrownBy(() -> committer.client.send(HttpMethod.PUT, "policy", policy, JsonNode.class))
                 .isInstanceOf(BadInputException.class)
@@ -200,7 +206,20 @@ class HttpStandbyTest {
         assertThat(committer.client.get("policy", JsonNode.class).has("unreachable_hosts"))
                 .isFalse();
         committer.client.send(HttpMethod.PATCH, "policy", policy.without("customers"), JsonNode.class);
-        assertThat(committer.client.getPolicy().customers()).containsExactly(64503);
+        assertThat(committer.client.getPolicy().customers()).containsExactly(64502, 64503);
+    }
+
+    /** Leaves {@code customers} on the committer alone, whose link to the standby fails during the change. */
+    private void saveUnreplicatedCustomers(int... customers) {
+        Prover prover = committer.host.findNode(ASN).getProver();
+        committer.isBlocked = false;
+        waitUntil(() -> prover.getHosts().stream().allMatch(host -> host.isReachable() && host.isCurrent()));
+        prover.updatePolicy(policy -> {
+                    committer.blockOutgoingCalls();
+                    return new Policy(ASN, policy.providers(), policy.peers(), customers);
+                })
+                .join();
+        assertThat(prover.isReplicated()).isFalse();
     }
 
     @Test

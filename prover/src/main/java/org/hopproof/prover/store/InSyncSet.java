@@ -17,12 +17,14 @@ import org.hopproof.net.Fingerprint;
  * @param pendingEdits a change that takes effect once all {@code hosts} have it. A set of a later fence voids it
  * @param minFence the oldest {@code fence} that was valid when this host last found itself out of sync. It keeps a
  *     takeover from hiding that. Hosts do not merge it
+ * @param plannedFence the fence after the exclusion that this host is about to append, or 0. A committer that crashes
+ *     before it saves the next set has it, and an old disk does not. Hosts do not merge it
  */
-public record InSyncSet(int fence, Set<Fingerprint> hosts, CustomerEdits pendingEdits, int minFence) {
+public record InSyncSet(int fence, Set<Fingerprint> hosts, CustomerEdits pendingEdits, int minFence, int plannedFence) {
     /** A takeover raises the fence by 1 and a committer's start by 2, and neither invalidates the set. */
     public static final int MAX_FENCE_LAG = 2;
 
-    public static final InSyncSet NONE = new InSyncSet(0, Set.of(), CustomerEdits.NONE, 0);
+    public static final InSyncSet NONE = new InSyncSet(0, Set.of(), CustomerEdits.NONE, 0, 0);
 
     /** Returns whether {@code host}, which stores this set, has every change that was acknowledged up to {@code loggedFence}. */
     public boolean includesHost(Fingerprint host, int loggedFence, boolean isCommitter) {
@@ -35,7 +37,11 @@ public record InSyncSet(int fence, Set<Fingerprint> hosts, CustomerEdits pending
     }
 
     public InSyncSet withPendingEdits(CustomerEdits edits) {
-        return new InSyncSet(fence, hosts, edits, minFence);
+        return new InSyncSet(fence, hosts, edits, minFence, plannedFence);
+    }
+
+    public InSyncSet withPlannedFence(int newPlannedFence) {
+        return new InSyncSet(fence, hosts, pendingEdits, minFence, newPlannedFence);
     }
 
     /** Returns this set without its pending edits if {@code confirmedEdits} include them. */
@@ -44,7 +50,9 @@ public record InSyncSet(int fence, Set<Fingerprint> hosts, CustomerEdits pending
     }
 
     public InSyncSet raiseMinFence(int newMinFence) {
-        return hosts.isEmpty() ? this : new InSyncSet(fence, hosts, pendingEdits, Math.max(minFence, newMinFence));
+        return hosts.isEmpty()
+                ? this
+                : new InSyncSet(fence, hosts, pendingEdits, Math.max(minFence, newMinFence), plannedFence);
     }
 
     /** Follows a forced recovery that has lowered the log's fence, so that later sets outrank this one. */
@@ -54,7 +62,7 @@ public record InSyncSet(int fence, Set<Fingerprint> hosts, CustomerEdits pending
         }
         int newMinFence = Math.min(minFence, loggedFence);
         return new InSyncSet(
-                Math.min(fence, fence < minFence ? newMinFence - 1 : loggedFence), hosts, pendingEdits, newMinFence);
+                Math.min(fence, fence < minFence ? newMinFence - 1 : loggedFence), hosts, pendingEdits, newMinFence, 0);
     }
 
     /** Returns the set of the later fence, or the union if the fences are equal. */
@@ -63,11 +71,11 @@ public record InSyncSet(int fence, Set<Fingerprint> hosts, CustomerEdits pending
             return this;
         }
         if (other.fence > fence || hosts.isEmpty()) {
-            return new InSyncSet(other.fence, other.hosts, other.pendingEdits, minFence);
+            return new InSyncSet(other.fence, other.hosts, other.pendingEdits, minFence, plannedFence);
         }
         Set<Fingerprint> union = new HashSet<>(hosts);
         union.addAll(other.hosts);
-        return new InSyncSet(fence, Set.copyOf(union), pendingEdits.merge(other.pendingEdits), minFence);
+        return new InSyncSet(fence, Set.copyOf(union), pendingEdits.merge(other.pendingEdits), minFence, plannedFence);
     }
 
     void writeTo(ByteBuf output) {
@@ -75,6 +83,7 @@ public record InSyncSet(int fence, Set<Fingerprint> hosts, CustomerEdits pending
         Binary.writeList(output, List.copyOf(hosts), (host, target) -> target.writeBytes(host.toBytes()));
         pendingEdits.writeTo(output);
         output.writeInt(minFence);
+        output.writeInt(plannedFence);
     }
 
     static InSyncSet readFrom(ByteBuf input) {
@@ -82,6 +91,7 @@ public record InSyncSet(int fence, Set<Fingerprint> hosts, CustomerEdits pending
                 input.readInt(),
                 Set.copyOf(Binary.readList(input, Binary::readFingerprint)),
                 CustomerEdits.readFrom(input),
+                input.readInt(),
                 input.readInt());
     }
 }
