@@ -66,9 +66,14 @@ class HostileRelayTest {
             AtomicInteger droppedCount = new AtomicInteger();
             AtomicInteger droppingRelay = new AtomicInteger(-1);
             receiver.filter = (relay, frame) -> {
-                boolean isDropped = (frame[Frames.TYPE] == Frames.QUESTIONS || frame[Frames.TYPE] == Frames.REPLIES)
-                        && (droppingRelay.compareAndSet(-1, relay) || droppingRelay.get() == relay);
-                droppedCount.addAndGet(isDropped ? 1 : 0);
+                // The bounces of probes are dropped too. Their number depends on the elapsed time, so they are not
+                // counted.
+                boolean isCounted = frame[Frames.TYPE] == Frames.QUESTIONS || frame[Frames.TYPE] == Frames.REPLIES;
+                if (isCounted) {
+                    droppingRelay.compareAndSet(-1, relay);
+                }
+                boolean isDropped = frame[Frames.TYPE] >= Frames.QUESTIONS && droppingRelay.get() == relay;
+                droppedCount.addAndGet(isDropped && isCounted ? 1 : 0);
                 return isDropped ? List.of() : List.of(frame);
             };
             for (int subject = 1; subject <= 50; subject++) {

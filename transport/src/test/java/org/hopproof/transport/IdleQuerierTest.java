@@ -3,7 +3,6 @@ package org.hopproof.transport;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
-import org.hopproof.net.Polling;
 import org.hopproof.transport.TransportFixture.TestHost;
 import org.junit.jupiter.api.Test;
 
@@ -24,7 +23,8 @@ class IdleQuerierTest {
             querier.warmUp(PROVER);
             fixture.startHost(PROVER, 1);
             prover.endpoint.setWarmingUp(true);
-            Polling.waitUntil(querier.endpoint.peers.findPeer(prover.getHostIndex())::isWarmingUp);
+            // This question follows the announcement on the only route, so the announcement gets one round trip.
+            prover.warmUp(querier.asn);
 
             querier.fetchOutcome(PROVER, SUBJECT);
 
