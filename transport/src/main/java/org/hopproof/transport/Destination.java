@@ -13,13 +13,16 @@ import org.jspecify.annotations.Nullable;
  * local one) and one of that host's (the remote one). Confined to that event loop.
  */
 final class Destination {
-    private static final int BOUNCED_PENALTY = 256;
-    private static final int DRAINING_PENALTY = 128;
-    private static final int SUSPECT_PENALTY = 32;
-    private static final int AVOIDED_PENALTY = 8;
+    private static final int BOUNCED_PENALTY = 512;
+    private static final int DRAINING_PENALTY = 256;
+    private static final int SUSPECT_PENALTY = 64;
+    private static final int AVOIDED_PENALTY = 16;
 
     /** For each of the two relays, so a slow route is still better than one that has failed. */
-    private static final int SLOW_PENALTY = 2;
+    private static final int SLOW_PENALTY = 4;
+
+    /** For a route that shares one relay with a route whose link between relays failed. It is better than a slow route. */
+    private static final int SHARED_RELAY_PENALTY = 2;
 
     private static final int SECOND_RELAY_PENALTY = 1;
 
@@ -70,6 +73,9 @@ final class Destination {
     private int avoidedRemoteRelay = -1;
     private int avoidStartMillis;
 
+    /** Whether a probe has shown that the avoided route lacked the link between its relays. It outlasts that link's repair. */
+    private boolean isAvoidedForLink;
+
     /** By position in the host's route, its last reported round trip to that relay, and when that was reported or requested. */
     private final int[] accessMillis = {UNKNOWN_MILLIS, UNKNOWN_MILLIS};
 
@@ -94,6 +100,9 @@ final class Destination {
             avoidedLocalRelay = -1;
             avoidedRemoteRelay = -1;
         }
+        if (avoidedLocalRelay >= 0 && !isAvoidedForLink) {
+            isAvoidedForLink = links.isRouteUnreachable(avoidedLocalRelay, avoidedRemoteRelay);
+        }
         int[] remoteRelays = peer.route.relayIndexes();
         int slowRemote = findSlowRemote(links);
         RelayLinks.RelayLink best = null;
@@ -111,8 +120,7 @@ final class Destination {
                         + (link.isPeerDraining() || links.isDraining(remoteRelays[remote]) ? DRAINING_PENALTY : 0)
                         + (links.isSuspect(link.relayIndex) ? SUSPECT_PENALTY : 0)
                         + (links.isSuspect(remoteRelays[remote]) ? SUSPECT_PENALTY : 0)
-                        + (link.relayIndex == avoidedLocalRelay ? AVOIDED_PENALTY : 0)
-                        + (remoteRelays[remote] == avoidedRemoteRelay ? AVOIDED_PENALTY : 0)
+                        + getAvoidancePenalty(link.relayIndex, remoteRelays[remote])
                         + (local == slowLocal ? SLOW_PENALTY : 0)
                         + remotePenalty
                         + (isOneRelay ? 0 : SECOND_RELAY_PENALTY);
@@ -125,6 +133,12 @@ final class Destination {
             }
         }
         return best;
+    }
+
+    private int getAvoidancePenalty(int localRelayIndex, int remoteRelayIndex) {
+        int sharedCount =
+                (localRelayIndex == avoidedLocalRelay ? 1 : 0) + (remoteRelayIndex == avoidedRemoteRelay ? 1 : 0);
+        return isAvoidedForLink && sharedCount == 1 ? SHARED_RELAY_PENALTY : sharedCount * AVOIDED_PENALTY;
     }
 
     /** Returns the position of the host's relay through which the way to it is much longer than through its other, or -1. */
@@ -184,6 +198,7 @@ final class Destination {
         avoidedLocalRelay = failedLocalRelay;
         avoidedRemoteRelay = failedRemoteRelay;
         avoidStartMillis = nowMillis;
+        isAvoidedForLink = false;
     }
 
     /**

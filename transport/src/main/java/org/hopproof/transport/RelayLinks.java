@@ -104,12 +104,20 @@ final class RelayLinks {
     }
 
     /**
-     * Returns the position of the link to avoid for {@code remoteRelay}, or -1. That is a slow link, unless the probes show
-     * that the whole route over the other link is longer. Without one, it is the link of a much longer route.
+     * Returns the position of the link to avoid for {@code remoteRelay}, or -1. That is the only link whose relay cannot
+     * reach it. Otherwise it is a slow link, unless the probes show that the whole route over the other link is longer.
+     * Without one, it is the link of a much longer route.
      */
     int findSlowPosition(int remoteRelay) {
         int firstMillis = findRouteMillis(0, remoteRelay);
         int secondMillis = findRouteMillis(1, remoteRelay);
+        if ((firstMillis < 0) != (secondMillis < 0)) {
+            int unknownPosition = firstMillis < 0 ? 0 : 1;
+            RelayLink link = findReadyLink(unknownPosition);
+            if (link != null && isRouteUnreachable(link.relayIndex, remoteRelay)) {
+                return unknownPosition;
+            }
+        }
         int excessMillis = firstMillis < 0 || secondMillis < 0 ? 0 : firstMillis - secondMillis;
         if (isSlow(0)) {
             return excessMillis < -Timing.NEAR_MILLIS ? 1 : 0;
@@ -117,6 +125,11 @@ final class RelayLinks {
             return excessMillis > Timing.NEAR_MILLIS ? 0 : 1;
         }
         return excessMillis > Timing.RETRY_MILLIS ? 0 : excessMillis < -Timing.RETRY_MILLIS ? 1 : -1;
+    }
+
+    /** Returns whether {@code localRelay} bounced the last probe of {@code remoteRelay}, for lack of a link to it. */
+    boolean isRouteUnreachable(int localRelay, int remoteRelay) {
+        return context.peers.getRouteRoundTrip(localRelay, remoteRelay).isUnreachable();
     }
 
     /** Returns the round trip of the shorter route to {@code remoteRelay}, or -1 if neither is known. */

@@ -12,8 +12,11 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BiFunction;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.hopproof.net.Polling;
 import org.hopproof.relay.link.Frames;
@@ -183,6 +186,60 @@ class SlowRelayTest {
                     route.complete(hasSuspect ? slowLinks : destination.localRelay + "-" + destination.remoteRelay);
                 });
                 return !slowLinks.contains(route.join());
+            });
+            querier.filter = (relay, frame) -> List.of(frame);
+            delayer.shutdown();
+            delayer.awaitTermination(60, TimeUnit.SECONDS);
+        } finally {
+            delayer.shutdownNow();
+        }
+    }
+
+    /** The querier has relays 0 and 1, and the prover 2 and 3. Relay 0 cannot reach relay 2, and {@code slowRelay} is slow. */
+    @ParameterizedTest
+    @CsvSource({"3, 1-2", "1, 0-3"})
+    void cutLinkBetweenRelaysLeadsToTheFastRouteThatSharesOneOfThem(int slowRelay, String expectedRoute)
+            throws Exception {
+        ScheduledExecutorService delayer = Executors.newSingleThreadScheduledExecutor();
+        try (TransportFixture fixture = new TransportFixture(4)) {
+            TestHost querier = fixture.startHost(1, 0, 1);
+            Peer peer = querier.endpoint.peers.findPeer(
+                    fixture.startHost(PROVER, 2, 3).getHostIndex());
+            AtomicBoolean isCut = new AtomicBoolean(true);
+            delayRelay(querier, slowRelay, delayer, new AtomicInteger());
+            BiFunction<Integer, byte[], List<byte[]>> delayFilter = querier.filter;
+            querier.filter = (relay, frame) -> {
+                if (isCut.get()
+                        && relay == 0
+                        && frame[Frames.TYPE] == Frames.BOUNCE
+                        && ByteBuffer.wrap(frame).getInt(Frames.SOURCE_RELAY) == 2) {
+                    frame[Frames.CODE] = Frames.CAUSE_RELAY_UNREACHABLE;
+                }
+                return delayFilter.apply(relay, frame);
+            };
+            // The destination's time stays 0, so its avoidance does not expire.
+            Destination destination = new Destination(peer, 0, 0);
+            destination.recordAccess(2, 0, 0);
+            destination.recordAccess(3, slowRelay == 3 ? DELAY_MILLIS : 0, 0);
+            destination.avoidRoute(0, 2, 0);
+            Supplier<String> probeAndChooseRoute = () -> {
+                CompletableFuture<String> route = new CompletableFuture<>();
+                querier.endpoint.executeOnFirstLoop(loop -> {
+                    loop.links.probeRelay(2, loop.readMillis());
+                    loop.links.probeRelay(3, loop.readMillis());
+                    destination.chooseRoute(loop.links, 0);
+                    route.complete(destination.localRelay + "-" + destination.remoteRelay);
+                });
+                return route.join();
+            };
+
+            Polling.waitUntil(() -> probeAndChooseRoute.get().equals(expectedRoute));
+
+            isCut.set(false);
+            RoundTripEstimator repairedRoute = querier.endpoint.peers.getRouteRoundTrip(0, 2);
+            Polling.waitUntil(() -> {
+                boolean isRepaired = repairedRoute.isCurrent();
+                return probeAndChooseRoute.get().equals(expectedRoute) && isRepaired;
             });
             querier.filter = (relay, frame) -> List.of(frame);
             delayer.shutdown();

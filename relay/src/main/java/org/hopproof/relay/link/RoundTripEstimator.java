@@ -14,6 +14,7 @@ public final class RoundTripEstimator {
     private volatile int minimumMillis;
     private volatile boolean isSampleRequested;
     private volatile boolean isCurrent;
+    private volatile boolean isUnreachable;
 
     /** Returns 0 before the first sample. */
     public int getMillis() {
@@ -30,7 +31,13 @@ public final class RoundTripEstimator {
         return isCurrent;
     }
 
-    public void markUnreachable() {
+    /** Returns whether {@link #markUnreachable} was called, and no sample was added since. */
+    public boolean isUnreachable() {
+        return isUnreachable;
+    }
+
+    public synchronized void markUnreachable() {
+        isUnreachable = true;
         isCurrent = false;
     }
 
@@ -45,5 +52,6 @@ public final class RoundTripEstimator {
         sampleCount = Math.min(sampleCount + 1, WINDOW_SIZE);
         minimumMillis = Arrays.stream(samples, 0, sampleCount).min().orElseThrow();
         isCurrent = true;
+        isUnreachable = false;
     }
 }
