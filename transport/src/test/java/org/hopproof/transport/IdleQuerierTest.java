@@ -25,6 +25,9 @@ class IdleQuerierTest {
             prover.endpoint.setWarmingUp(true);
             // This question follows the announcement on the only route, so the announcement gets one round trip.
             prover.warmUp(querier.asn);
+            assertThat(querier.endpoint.peers.findPeer(prover.getHostIndex()).isWarmingUp())
+                    .as("the warm-up flag of the stopping host at the querier")
+                    .isTrue();
 
             querier.fetchOutcome(PROVER, SUBJECT);
 
