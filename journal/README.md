@@ -142,8 +142,10 @@ the [manual](../docs/README.md) describes the present.
 - [clock-postpones-refresh](bug-clock-postpones-refresh.md): A commit under a clock that was far ahead postponed the sealing of new customers.
 - [concurrent-first-changes](bug-concurrent-first-changes.md): Of two concurrent first changes of a policy, the second erased the list that it omitted.
 - [confederation-alternative](bug-confederation-alternative.md): In a confederation, another member's route was returned as the router's own eBGP route.
+- [crash-during-exclusion-stops-third-host](bug-crash-during-exclusion-stops-third-host.md): Open: a committer that dies while it excludes one standby stops the other too.
 - [crlf-lookahead](bug-crlf-lookahead.md): A truncated JSON line with CRLF aborted a whole batch, and a valid CRLF file could fail.
 - [customers-ordered-by-clock](bug-customers-ordered-by-clock.md): An earlier list of customers from a host whose clock was ahead replaced a later one.
+- [cut-link-pins-slow-relay](bug-cut-link-pins-slow-relay.md): One cut link between two relays made every live question time out, although a fast route worked.
 - [cut-off-host-keeps-mode](bug-cut-off-host-keeps-mode.md): A host that was cut off from its partners, or could not write, went on enforcing after `report-only`.
 - [damaged-history-blocks](bug-damaged-history-blocks.md): One damaged block on each replica, at different heights, lost all later history.
 - [damaged-history-index](bug-damaged-history-index.md): `force-recovery` blamed an intact `history.log` for a damaged `history.index`.
@@ -168,7 +170,9 @@ the [manual](../docs/README.md) describes the present.
 - [failed-change-returns-after-rejoin](bug-failed-change-returns-after-rejoin.md): A failed change replaced a later acknowledged policy when the committer rejoined from an empty disk.
 - [failed-customer-change-returns](bug-failed-customer-change-returns.md): A failed change of customers could apply after a later acknowledged change.
 - [failed-rotation-overwrites-profile](bug-failed-rotation-overwrites-profile.md): A `rotate credential` that failed had already replaced the only copy of the working credential.
+- [failed-starts-stop-standby](bug-failed-starts-stop-standby.md): Two failed starts of the committer stopped its healthy standby.
 - [failed-write-snapshot](bug-failed-write-snapshot.md): One failed write at a snapshot index dropped an acknowledged commitment on that replica, and forked the log.
+- [fetching-standby-shown-as-current](bug-fetching-standby-shown-as-current.md): An excluded standby that kept up by fetching showed itself as `current`, although it stops with its committer.
 - [final-peer-claims](bug-final-peer-claims.md): Peer claims that did not open were final for their epochs, so `open_peerings` and a late key never reached a verifier that had seen the peering.
 - [first-as-unchecked](bug-first-as-unchecked.md): The first AS was unchecked in one-line collector JSON, and in collector records over the HTTP API.
 - [first-epoch-outdates-backup](bug-first-epoch-outdates-backup.md): The first commitment, which a node makes by itself, outdated a backup from after `init --policy`.
@@ -218,6 +222,7 @@ the [manual](../docs/README.md) describes the present.
 - [move-evicts-current-hosts](bug-move-evicts-current-hosts.md): `move` from an outdated backup stopped the only hosts that had the commitment.
 - [move-outdates-backup](bug-move-outdates-backup.md): A `move` of a network with standbys outdated the backup that it was made from.
 - [move-refills-budget](bug-move-refills-budget.md): After a `move`, an old backup refilled the privacy budget.
+- [move-skips-returned-standby](bug-move-skips-returned-standby.md): `move` lost changes of customers if its backup was taken while the standby was down.
 - [network-backup-lacks-ledger](bug-network-backup-lacks-ledger.md): A backup of one network had no ledger.
 - [network-move-revives-enforcement](bug-network-move-revives-enforcement.md): Moving one network to a running member's host with an old backup turned `report-only` back into `enforce`.
 - [network-move-stops-enforcement](bug-network-move-stops-enforcement.md): Moving one network to a new host with a current backup turned its enforcement off.
@@ -225,10 +230,12 @@ the [manual](../docs/README.md) describes the present.
 - [newer-network-backup-drops-limits](bug-newer-network-backup-drops-limits.md): A second `restore --replace` on a shared host gave another result than a first restore.
 - [no-start-on-full-disk](bug-no-start-on-full-disk.md): A node that worked on a full disk could not restart on it.
 - [old-disk-drops-customers](bug-old-disk-drops-customers.md): An old disk or backup of a network's only host drops changes of customers, unnoticed.
+- [old-disk-ends-exclusion](bug-old-disk-ends-exclusion.md): A committer on an old or empty disk readmitted its excluded standby, and both served replaced customers.
 - [old-disk-enforces](bug-old-disk-enforces.md): An old disk turned report-only back into enforce, unnoticed.
 - [old-disk-repeats-rotate-all](bug-old-disk-repeats-rotate-all.md): An old disk ran a queued `rotate all` again, which revived a replaced credential.
 - [old-disk-single-voter](bug-old-disk-single-voter.md): An old disk from a time with one voter made a second leader.
 - [old-disk-undoes-reset](bug-old-disk-undoes-reset.md): An old disk undid a budget reset for a querier, despite a current copy of the ledger.
+- [old-standby-confirms-excluded-host](bug-old-standby-confirms-excluded-host.md): A standby of 0.3.0 kept an excluded, upgraded standby deciding routes from replaced customers.
 - [overlap-opens-no-sealed-answer](bug-overlap-opens-no-sealed-answer.md): During the overlap of a token rotation, the previous tokens open no sealed answer.
 - [oversized-route](bug-oversized-route.md): In FRR, a leak in an UPDATE of about 65,485 bytes or more stays in use (open).
 - [page-covering-exemption](bug-page-covering-exemption.md): The page gave no hint that the exemption of a covering prefix matches nothing.
@@ -287,7 +294,10 @@ the [manual](../docs/README.md) describes the present.
 - [replica-hung-disk](bug-replica-hung-disk.md): One replica's hung disk blocked `log status` without end, and appends for 10 to 20 s.
 - [reset-repeats-with-clock-skew](bug-reset-repeats-with-clock-skew.md): After a reset on a host whose clock was ahead, each lost disk refilled the budget.
 - [restore-drops-configured-limits](bug-restore-drops-configured-limits.md): `restore --replace` beside an outdated `node.toml` dropped the backup's privacy limits.
+- [restore-drops-later-epoch](bug-restore-drops-later-epoch.md): `restore --replace` ended in `commitment_lost` if the node had committed by itself and then changed a customer after the backup.
 - [restore-drops-other-networks](bug-restore-drops-other-networks.md): `restore --replace` of one network's backup stopped the host's other networks.
+- [restore-exposes-configuration](bug-restore-exposes-configuration.md): `restore --replace` made a private `node.toml` world-readable when it tightened `[budget]`.
+- [restore-fails-on-read-error](bug-restore-fails-on-read-error.md): `restore --replace` failed if reads of `node.db` failed, as on a bad sector.
 - [restore-keeps-outdated-files](bug-restore-keeps-outdated-files.md): `restore --replace` kept outdated profiles and an outdated ledger.
 - [restore-omits-admission-request](bug-restore-omits-admission-request.md): A revoked network that was restored on an empty machine had no `admission.json`.
 - [returning-host-refuses-new-partner](bug-returning-host-refuses-new-partner.md): A returning host never caught up from a host that was added in its absence.
@@ -302,6 +312,7 @@ the [manual](../docs/README.md) describes the present.
 - [router-mode-of-older-host-ignored](bug-router-mode-of-older-host-ignored.md): A router's mode that a host of 0.3.0 had acknowledged was ignored by upgraded hosts.
 - [search-passes-snapshot](bug-search-passes-snapshot.md): An upgraded leader never caught up a lagging follower of 0.3.0.
 - [second-key-rotation-ignored](bug-second-key-rotation-ignored.md): `rotate keys` during an unfinished rotation reported new keys and kept the old ones.
+- [secrets-at-excluded-standby](bug-secrets-at-excluded-standby.md): In a partition, one change of secrets at the excluded standby stopped both hosts.
 - [serving-while-behind](bug-serving-while-behind.md): A host kept serving a network that was behind its other hosts, so that network's routers got `no_commitment` and did not fail over.
 - [shared-cluster-id](bug-shared-cluster-id.md): FRR routers with one cluster id cannot both use the valid route of a prefix with a leak (open).
 - [shared-cluster-oscillation](bug-shared-cluster-oscillation.md): FRR routers with one cluster id flapped a prefix without end, and announced its leaks.
@@ -319,6 +330,7 @@ the [manual](../docs/README.md) describes the present.
 - [stale-reads-after-pause](bug-stale-reads-after-pause.md): After a pause or a restart, a host returned a policy, tokens, enforcement settings and verdicts that had been replaced over 30 s before.
 - [stale-result-own-hop](bug-stale-result-own-hop.md): A `stale_log` result omitted the hop to the verifier, unlike the protocol's layout.
 - [stale-route-hides-ibgp-route](bug-stale-route-hides-ibgp-route.md): In BIRD a prefix with a leak stayed on a failed neighbor with long-lived graceful restart.
+- [standby-commits-new-network](bug-standby-commits-new-network.md): A standby that started first became the committer of a new network, so a lab's roles depended on timing.
 - [standby-waits-for-first-host](bug-standby-waits-for-first-host.md): After a second admission or a forced recovery, a current host waited for one that was gone.
 - [stop-logs-rejected-execution](bug-stop-logs-rejected-execution.md): A stop with a change in flight logged a `RejectedExecutionException` as an error.
 - [store-without-checksum](bug-store-without-checksum.md): One flipped bit in `node.db` replaced all link tokens while the node was `ready`.

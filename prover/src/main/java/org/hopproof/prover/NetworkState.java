@@ -309,7 +309,12 @@ final class NetworkState {
             // The committer was removed, and so may the hosts be that fill the other slots.
             return Step.REPLACE_HOSTS;
         }
-        return logged.hasEmptySlot() ? Step.ADD_HOST : Step.NONE;
+        // The first host to bind becomes the committer, so the standbys of a new network wait for the first listed one.
+        boolean awaitsFirstHost = committer == null
+                && prover.getNetwork().commitments().isEmpty()
+                && revoked.equals(RevokedNetwork.NONE)
+                && secrets.findHostPosition(round.host()) > 0;
+        return logged.hasEmptySlot() && !awaitsFirstHost ? Step.ADD_HOST : Step.NONE;
     }
 
     /** The hosts that a move would stop may have the only copies of the commitment, or of a change of customers. */
