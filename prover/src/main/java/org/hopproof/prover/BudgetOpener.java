@@ -50,6 +50,7 @@ final class BudgetOpener {
 
     private volatile @Nullable BudgetGroup budgets;
     private volatile boolean hasLoggedLedger;
+    private @Nullable Directory lastDirectory;
 
     BudgetOpener(
             Path ledgerDirectory,
@@ -79,6 +80,36 @@ final class BudgetOpener {
         BudgetGroup group = budgets;
         if (group != null && !moves.isEmpty()) {
             moves.removeIf(move -> followMove(move, view.directory(), group));
+        }
+        if (group != null) {
+            followDepartures(view.directory(), group);
+        }
+    }
+
+    /**
+     * Marks the account of each network that has left this host as lost. The charges of the remaining networks keep the
+     * ledger's checkpoint current, so the checkpoint does not show that this account is outdated.
+     */
+    private synchronized void followDepartures(Directory directory, BudgetGroup group) {
+        Directory previous = lastDirectory;
+        lastDirectory = directory;
+        int hostIndex = directory.findHostIndex(host);
+        if (hostIndex < 0
+                || directory.getHostedCount(hostIndex) == 0
+                || (previous != null && directory.sharesNetworks(previous))) {
+            return;
+        }
+        for (Prover prover : provers) {
+            int asn = prover.getAsn();
+            int index = directory.findIndex(asn);
+            if (index >= 0 && directory.isHostedBy(index, hostIndex)) {
+                group.setDeparted(asn, false);
+            } else if (index >= 0
+                    && directory.getCommitterIndex(index) >= 0
+                    && (previous == null || listHosts(previous, asn).contains(host))
+                    && moves.stream().noneMatch(move -> move.asn() == asn)) {
+                group.setDeparted(asn, true);
+            }
         }
     }
 
@@ -134,7 +165,12 @@ final class BudgetOpener {
                             index >= 0 && directory.getEpoch(index) > 0);
                 })
                 .toList();
-        List<Move> requestedMoves = store.loadMoveRequests().stream()
+        Set<Integer> requestedAsns = store.loadMoveRequests();
+        // A revocation has erased the former hosts, so no checkpoint shows whether this disk is current.
+        List<Integer> revokedAsns = requestedAsns.stream()
+                .filter(asn -> hasErasedHosts(directory, asn))
+                .toList();
+        List<Move> requestedMoves = requestedAsns.stream()
                 .map(asn -> createMove(asn, directory))
                 .filter(move -> !move.formerHosts().isEmpty())
                 .toList();
@@ -161,7 +197,7 @@ final class BudgetOpener {
             int asn = prover.getAsn();
             Budget budget = group.getBudget(asn);
             LedgerImport imported = imports.get(asn);
-            if (movingAsns.contains(asn) && (imported != null || !isFormerHostsLedger)) {
+            if (revokedAsns.contains(asn) || (movingAsns.contains(asn) && (imported != null || !isFormerHostsLedger))) {
                 budget.markLost();
             }
             List<Fingerprint> hosts = listHosts(directory, asn);
@@ -174,10 +210,18 @@ final class BudgetOpener {
             }
         }
         settingsCoordinator.setBudgets(
-                group, directory, requestedMoves.stream().map(Move::asn).toList());
+                group, directory, requestedMoves.stream().map(Move::asn).toList(), revokedAsns);
         moves.addAll(requestedMoves);
+        followDepartures(directory, group);
         budgets = group;
         return group;
+    }
+
+    private static boolean hasErasedHosts(Directory directory, int asn) {
+        int index = directory.findIndex(asn);
+        return index >= 0
+                && directory.getLastEpoch(index) > 0
+                && listHosts(directory, asn).isEmpty();
     }
 
     private Move createMove(int asn, Directory directory) {

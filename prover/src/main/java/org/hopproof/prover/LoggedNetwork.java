@@ -8,7 +8,6 @@ import java.util.stream.Stream;
 import org.hopproof.log.directory.Directory;
 import org.hopproof.log.directory.NetworkKeys;
 import org.hopproof.net.Fingerprint;
-import org.hopproof.prover.store.CustomerEdits;
 import org.hopproof.prover.store.InSyncSet;
 import org.hopproof.prover.store.LocalHistory;
 import org.hopproof.prover.store.NetworkSecrets;
@@ -264,10 +263,10 @@ record LoggedNetwork(Directory directory, int index) {
     /** Puts the customer edits of the commitment that the log holds into effect. */
     StoredNetwork promoteCustomers(StoredNetwork network) {
         StoredCommitment row = findCurrentRow(network);
-        if (row == null || row.metadata().customerEdits().equals(CustomerEdits.NONE)) {
+        if (row == null) {
             return network;
         }
-        // The edits cannot be taken back, so a commitment that a forced recovery loses must be repeated.
+        // A logged commitment that a forced recovery loses must be repeated, even one without edits.
         boolean isSetBack = network.commitments().stream()
                 .anyMatch(later ->
                         later.epoch() > row.epoch() && network.history().isLoggedRoot(later.root()));

@@ -44,6 +44,9 @@ public final class SettingsCoordinator {
     /** What the log held at the start for the hosts of each network. */
     private volatile Map<Integer, Map<Fingerprint, Long>> startGenerations = Map.of();
 
+    /** The networks whose settings no generation in the log can confirm. */
+    private volatile List<Integer> unverifiableAsns = List.of();
+
     private volatile long ownStartGeneration;
 
     /** The latest of this host and of those that it replaces. */
@@ -71,11 +74,15 @@ public final class SettingsCoordinator {
         startCheckpoints(newSettings);
     }
 
-    /** @param movingAsns the networks that this host is about to take over from their hosts in {@code directory} */
-    void setBudgets(BudgetGroup newBudgets, Directory directory, List<Integer> movingAsns) {
+    /**
+     * @param movingAsns the networks that this host is about to take over from their hosts in {@code directory}
+     * @param revokedAsns those that it is about to take over from hosts that a revocation has erased
+     */
+    void setBudgets(BudgetGroup newBudgets, Directory directory, List<Integer> movingAsns, List<Integer> revokedAsns) {
         SharedSettings known;
         synchronized (this) {
             budgets = newBudgets;
+            unverifiableAsns = revokedAsns;
             startGenerations = provers.stream()
                     .collect(Collectors.toMap(Prover::getAsn, prover -> readGenerations(prover, directory)));
             partnerTable
@@ -111,6 +118,13 @@ public final class SettingsCoordinator {
             known.start(partnerTable.getLocalFingerprint(), startGenerations, ownStartGeneration, startGeneration);
         } catch (IOException e) {
             LOGGER.warn("cannot save the enforcement settings: {}", e.getMessage());
+        }
+        if (!unverifiableAsns.isEmpty()) {
+            try {
+                known.markLost(unverifiableAsns);
+            } catch (IOException e) {
+                LOGGER.warn("cannot save that the enforcement settings may be outdated: {}", e.getMessage());
+            }
         }
         isStarted = true;
         if (provers.stream().anyMatch(prover -> !prover.hasPartners() && known.isLost(prover.getAsn()))) {

@@ -58,6 +58,45 @@ class MovedLedgerTest extends ProverTestBase {
         assertThat(getBudget(original).createReport().parseStatus()).isEqualTo(Status.LEDGER_LOST);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void chargesOfAnotherNetworkDoNotMakeADepartedAccountCurrent(boolean isRunningDuringMove) throws IOException {
+        TestHost original = fixture.startHost(withProviders(1, 2), withProviders(3, 2));
+        TestHost target = copyHost(original);
+        if (isRunningDuringMove) {
+            original.start();
+        }
+        moveNetwork(target);
+        payCharge(target);
+        if (isRunningDuringMove) {
+            original.mirror.syncNow().join();
+            original.waitForState(1, ProverStatus.State.MOVED);
+        } else {
+            original.start();
+        }
+        IntStream.range(10, 500)
+                .filter(original.getProver(3).getBudget().getState()::isChargeable)
+                .limit(3)
+                .forEach(subject ->
+                        waitUntil(() -> original.sendQuestion(3, subject).refusal() == null));
+        assertThat(original.group.findBudgets().countByStatus()).containsEntry(Status.LEDGER_LOST, 0);
+        target.stop();
+        try (NodeStore store = NodeStore.open(target.dataDirectory)) {
+            store.setMoveRequested(List.of(3), true);
+        }
+        original.stop();
+        target.start();
+        target.waitForState(3, ProverStatus.State.READY);
+        target.stop();
+
+        TestHost returned = copyHost(original);
+        try (NodeStore store = NodeStore.open(returned.dataDirectory)) {
+            store.setMoveRequested(List.of(3), true);
+        }
+        moveNetwork(returned);
+        assertThat(getBudget(returned).createReport().parseStatus()).isEqualTo(Status.LEDGER_LOST);
+    }
+
     @Test
     void aChargeOfTheFormerHostDuringTheMoveMakesTheLedgerLost() throws IOException {
         TestHost original = fixture.startHost(withProviders(1, 2));

@@ -66,6 +66,8 @@ public final class BudgetGroup implements Closeable {
     /** The networks in which each other host had an account that was not lost, in its last export. */
     private final Map<Fingerprint, Set<Integer>> partnerAccounts = new ConcurrentHashMap<>();
 
+    private final Set<Integer> departedAsns = ConcurrentHashMap.newKeySet();
+
     private long countersClearedMillis;
     private volatile long coarseWallMillis;
 
@@ -295,15 +297,26 @@ public final class BudgetGroup implements Closeable {
         return budget;
     }
 
-    /** Returns the number of networks in each status, for metrics. */
+    /** Records whether only other hosts run network {@code asn}. Its account here then becomes lost. */
+    public void setDeparted(int asn, boolean isDeparted) {
+        if (!isDeparted) {
+            departedAsns.remove(asn);
+        } else if (departedAsns.add(asn)) {
+            getBudget(asn).markLost();
+        }
+    }
+
+    /** Returns the number of networks in each status, for metrics. It omits those that have left this host. */
     public Map<Status, Integer> countByStatus() {
         Map<Status, Integer> counts = new EnumMap<>(Status.class);
         for (Status status : Status.values()) {
             counts.put(status, 0);
         }
-        for (Budget budget : budgets.values()) {
-            counts.merge(budget.getLimiter().getStatus(), 1, Integer::sum);
-        }
+        budgets.forEach((asn, budget) -> {
+            if (!departedAsns.contains(asn)) {
+                counts.merge(budget.getLimiter().getStatus(), 1, Integer::sum);
+            }
+        });
         return counts;
     }
 
