@@ -336,22 +336,25 @@ class StandbyTest extends StandbyTestBase {
     void losesNoAcknowledgedEditAmongConcurrentOnesAtThreeHosts() throws IOException {
         List<TestHost> hosts = List.of(first, second, addStandby());
         Random random = new Random(1);
-        List<CompletableFuture<Integer>> acknowledged = new ArrayList<>();
-        for (int provider = 10; provider < 40; provider++) {
-            int added = provider;
-            acknowledged.add(hosts.get(random.nextInt(hosts.size()))
-                    .getProver(1)
-                    .updatePolicy(policy -> withProviders(
-                            1,
-                            IntStream.concat(IntStream.of(policy.providers()), IntStream.of(added))
-                                    .toArray()))
-                    .handle((epoch, failure) -> failure == null ? added : 2));
-        }
-        int[] expected = acknowledged.stream()
-                .mapToInt(CompletableFuture::join)
-                .distinct()
-                .toArray();
-        assertThat(expected).hasSizeGreaterThan(5);
+        int[] expected = IntStream.range(10, 40).toArray();
+        List<Integer> unacknowledged =
+                new ArrayList<>(IntStream.of(expected).boxed().toList());
+        // A race decides how many edits a takeover fails, so each burst repeats those and no acknowledged one.
+        waitUntil(() -> {
+            List<CompletableFuture<Integer>> results = unacknowledged.stream()
+                    .map(added -> hosts.get(random.nextInt(hosts.size()))
+                            .getProver(1)
+                            .updatePolicy(policy -> withProviders(
+                                    1,
+                                    IntStream.concat(IntStream.of(policy.providers()), IntStream.of(added))
+                                            .distinct()
+                                            .toArray()))
+                            .handle((epoch, failure) -> failure == null ? added : Integer.valueOf(0)))
+                    .toList();
+            unacknowledged.removeAll(
+                    results.stream().map(CompletableFuture::join).toList());
+            return unacknowledged.isEmpty();
+        });
         for (TestHost host : hosts) {
             waitUntil(() -> host.getProver(1).getStatus().epoch() == fixture.getLoggedEpoch(1));
             assertThat(host.getProver(1).getPolicy().providers()).contains(expected);
