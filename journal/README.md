@@ -140,6 +140,7 @@ the [manual](../docs/README.md) describes the present.
 - [client-denied-session](bug-client-denied-session.md): `VerifyClient` kept a denied session, and refused the valid credential.
 - [client-rejects-new-fields](bug-client-rejects-new-fields.md): The command line failed against a node of a later version.
 - [clock-postpones-refresh](bug-clock-postpones-refresh.md): A commit under a clock that was far ahead postponed the sealing of new customers.
+- [concurrent-edits-fail-more-often](bug-concurrent-edits-fail-more-often.md): Since the in-sync set, more of a burst of policy edits at three hosts fail (open).
 - [concurrent-first-changes](bug-concurrent-first-changes.md): Of two concurrent first changes of a policy, the second erased the list that it omitted.
 - [confederation-alternative](bug-confederation-alternative.md): In a confederation, another member's route was returned as the router's own eBGP route.
 - [crash-during-exclusion-stops-third-host](bug-crash-during-exclusion-stops-third-host.md): Open: a committer that dies while it excludes one standby stops the other too.
@@ -152,6 +153,7 @@ the [manual](../docs/README.md) describes the present.
 - [damaged-incident](bug-damaged-incident.md): One flipped bit in `incidents.db` kept the node from starting.
 - [dampened-alternative](bug-dampened-alternative.md): With FRR's `bgp dampening`, a prefix with a leak uses a suppressed route, even after its withdrawal (open).
 - [dead-threads](bug-dead-threads.md): A thread or periodic task that failed stayed dead, often without a log line and with a healthy status.
+- [departed-account-passes-for-current](bug-departed-account-passes-for-current.md): Moving back to a host whose networks had left one after the other refilled the budget of the first.
 - [descriptor-exhaustion](bug-descriptor-exhaustion.md): A few seconds without file descriptors stopped log syncs and replication until a restart.
 - [distant-backup-relay-retried](bug-distant-backup-relay-retried.md): About 1% of the live questions timed out, without any fault, if a prover's second relay was more distant than its first.
 - [earlier-mode-wins](bug-earlier-mode-wins.md): An earlier `enforce` on another host overrode a later acknowledged `report-only`.
@@ -218,6 +220,7 @@ the [manual](../docs/README.md) describes the present.
 - [missed-replacement](bug-missed-replacement.md): A replica that was down during `log replace` denied the new replicas.
 - [missing-history-blocks-network](bug-missing-history-blocks-network.md): On a log that had lost a block, a readmitted network never started, and a queued request never ran.
 - [move-after-customer-changes](bug-move-after-customer-changes.md): A `move` ended in `commitment_lost` after two changes of customers at the other host.
+- [move-after-revocation-trusts-backup](bug-move-after-revocation-trusts-backup.md): After a revocation, a `move` with an old backup refilled the budget and brought back outdated enforcement settings.
 - [move-drops-old-standby-settings](bug-move-drops-old-standby-settings.md): A `move` silently dropped the enforcement settings that a standby of 0.3.0 had acknowledged.
 - [move-evicts-current-hosts](bug-move-evicts-current-hosts.md): `move` from an outdated backup stopped the only hosts that had the commitment.
 - [move-outdates-backup](bug-move-outdates-backup.md): A `move` of a network with standbys outdated the backup that it was made from.
@@ -273,6 +276,7 @@ the [manual](../docs/README.md) describes the present.
 - [recovery-revives-lost-policy](bug-recovery-revives-lost-policy.md): A policy that a forced recovery had lost replaced a later acknowledged one.
 - [recovery-splits-change](bug-recovery-splits-change.md): A forced recovery undid the providers of an acknowledged change, and kept its customers.
 - [recovery-stops-intact-network](bug-recovery-stops-intact-network.md): A forced recovery that lost two epochs, or a key rotation, stopped a network whose disk was intact.
+- [recovery-undoes-first-sealing-change](bug-recovery-undoes-first-sealing-change.md): A forced recovery undid `sealing disable` of a network that had never changed the policy of `init --policy`.
 - [refused-route-never-verified](bug-refused-route-never-verified.md): A router's route that was refused at the limit of watched routes was never verified again (partly open).
 - [refused-routes-close-session](bug-refused-routes-close-session.md): Past the limit of watched routes, a BMP session was closed again and again.
 - [rejection-announced](bug-rejection-announced.md): FRR announced a rejection inside an `as-set` aggregate as the network's own route.

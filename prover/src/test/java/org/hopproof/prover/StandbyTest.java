@@ -23,6 +23,7 @@ import org.hopproof.core.policy.Policy;
 import org.hopproof.log.directory.Directory;
 import org.hopproof.log.directory.NetworkKeys;
 import org.hopproof.net.Clock;
+import org.hopproof.net.KnownIssue;
 import org.hopproof.prover.ProverFixture.TestHost;
 import org.hopproof.prover.ProverStatus.State;
 import org.hopproof.prover.budget.BudgetGroup;
@@ -359,6 +360,29 @@ class StandbyTest extends StandbyTestBase {
             waitUntil(() -> host.getProver(1).getStatus().epoch() == fixture.getLoggedEpoch(1));
             assertThat(host.getProver(1).getPolicy().providers()).contains(expected);
         }
+    }
+
+    @Test
+    @KnownIssue
+    void acknowledgesSeveralOfABurstOfEditsAtThreeHosts() throws IOException {
+        List<TestHost> hosts = List.of(first, second, addStandby());
+        Random random = new Random(1);
+        List<CompletableFuture<Integer>> acknowledged = new ArrayList<>();
+        for (int provider = 10; provider < 40; provider++) {
+            int added = provider;
+            acknowledged.add(hosts.get(random.nextInt(hosts.size()))
+                    .getProver(1)
+                    .updatePolicy(policy -> withProviders(
+                            1,
+                            IntStream.concat(IntStream.of(policy.providers()), IntStream.of(added))
+                                    .toArray()))
+                    .handle((epoch, failure) -> failure == null ? added : 2));
+        }
+        int[] expected = acknowledged.stream()
+                .mapToInt(CompletableFuture::join)
+                .distinct()
+                .toArray();
+        assertThat(expected).hasSizeGreaterThan(5);
     }
 
     @Test
