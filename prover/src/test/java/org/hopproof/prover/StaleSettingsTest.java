@@ -100,11 +100,18 @@ class StaleSettingsTest extends StandbyTestBase {
 
     @Test
     void runningHostKeepsItsModeAfterAMissedChangeUntilItsLeaseExpires() throws IOException {
+        long startNanos = System.nanoTime();
         missLimitChange();
         assertThat(findTrustedMode(second)).isEqualTo("enforce");
+        fixture.advanceClock(Duration.ofSeconds(15));
+        String mode = findTrustedMode(second);
+        // The fixture's clock also follows real time, so a stall can use up the rest of the lease.
+        if (Duration.ofNanos(System.nanoTime() - startNanos).plusSeconds(15).compareTo(LEASE_DURATION) < 0) {
+            assertThat(mode).isEqualTo("enforce");
+        }
 
         // Neither a later change nor a later sync extends the lease, and its expiry needs no log.
-        fixture.advanceClock(LEASE_DURATION.minusSeconds(5));
+        fixture.advanceClock(LEASE_DURATION.minusSeconds(20));
         setLimit(first, "2");
         second.mirror.syncNow().join();
         second.mirror.syncNow().join();
