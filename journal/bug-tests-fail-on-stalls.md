@@ -12,15 +12,20 @@ A model found it by reading the tests of 72a28ff1, and another showed it with pa
 
 **Failed attempts.** Accepting `overloaded` after 30 ms, lookups that never time out, and repeating `unreachable` after a timeout all passed with pauses.
 A model that wrote none of them judged them weaker, since they hid a spurious refusal, a spurious timeout and a slow failover, so they were undone.
+The first `StallMonitor` counted every runnable event loop as stalled, so the product's own blocking I/O excused itself.
+Another model showed it: with the relays' loops blocked for 250 ms in every 500 ms, the old `BenchTest` failed and the new one passed.
 
 **Fix.** Each claim is checked twice.
 
 - `TimingTest` checks it without exceptions in virtual time, on real relays, endpoints and verifiers, with pauses just short of each limit. It also bounds the time of a failover, which no test did.
   Six planted defects must be detected: an early refusal, two spurious lookup timeouts, two slow failovers and an early silence timeout.
 - The tests on real processes accept only the designed outcome, and only if `StallLog` shows a stall at that time, of half the limit that was exceeded; the half allows for its resolution of 10 ms.
-  The evidence comes from a thread in each host and relay that times itself and the event loops, and reads none of the product's timers. Without a stall the old assertions apply.
+  `BenchTest` needs that much within twice the limit, so short delays throughout a phase do not add up.
+  The evidence comes from a thread in each host and relay that reads none of the product's timers. Without a stall the old assertions apply.
+- A stall is time that the machine withheld: an event loop's run-queue delay, a runnable loop that gets no CPU time (steal on a virtual machine), or the monitor's own lateness.
+  Computing and blocking do not count, nor does the part of a garbage collection beyond the daemons' target of 20 ms.
 
-**Limits.** An event loop that computes, or is in a system call, for that long counts as stalled; one that sleeps or waits for a lock does not.
+**Limits.** A stall excuses all timed-out lookups of its phase of `BenchTest`, however many. A loop that waits for a slow disk is not excused.
 On a machine that is starved throughout, the evidence is always there, and `TimingTest` alone holds the claims. Its rolling restart has fixed answers in place of provers.
 
 A lab also took a process that another program had stopped for one that it had paused, and left out its counters. It now waits for them.

@@ -118,13 +118,16 @@ class BenchTest {
             Polling.waitUntil(
                     "a stall that explains the live questions of " + phase.name() + ", " + liveShare,
                     StallLog.TIMEOUT,
-                    () -> sumStallMillis(ProcessKind.RELAY, interval) >= Timing.LOOKUP_TIMEOUT_MILLIS / 2
-                            || sumStallMillis(ProcessKind.HOST, interval) >= Timing.LINK_TIMEOUT_MILLIS / 2);
+                    () -> hasStall(ProcessKind.RELAY, interval, Timing.LOOKUP_TIMEOUT_MILLIS)
+                            || hasStall(ProcessKind.HOST, interval, Timing.LINK_TIMEOUT_MILLIS));
         }
     }
 
-    private static long sumStallMillis(ProcessKind kind, StallLog.Interval interval) throws IOException {
-        return stallLog.sumStallMillis(lab, process -> process.kind() == kind, interval);
+    /** Returns whether processes of {@code kind} were stalled for half of {@code timeoutMillis} within twice that timeout. */
+    private static boolean hasStall(ProcessKind kind, StallLog.Interval interval, long timeoutMillis)
+            throws IOException {
+        return stallLog.findMaxStallMillis(lab, process -> process.kind() == kind, interval, 2 * timeoutMillis)
+                >= timeoutMillis / 2;
     }
 
     @Test

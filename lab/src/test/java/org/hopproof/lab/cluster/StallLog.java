@@ -47,6 +47,29 @@ public record StallLog(Path directory) {
 
     /** Returns the time within {@code interval} for which any live process that {@code filter} accepts was stalled. */
     public long sumStallMillis(Lab lab, Predicate<ProcessStatus> filter, Interval interval) throws IOException {
+        return sumOverlapMillis(readStalls(lab, filter), interval);
+    }
+
+    /**
+     * Returns the maximum of {@link #sumStallMillis} over the windows of {@code windowMillis} that overlap {@code interval},
+     * so that short delays throughout a long interval do not add up to a timeout.
+     */
+    public long findMaxStallMillis(Lab lab, Predicate<ProcessStatus> filter, Interval interval, long windowMillis)
+            throws IOException {
+        long windowNanos = TimeUnit.MILLISECONDS.toNanos(windowMillis);
+        List<Interval> stalls = readStalls(lab, filter).stream()
+                .filter(stall ->
+                        stall.endNanos > interval.startNanos - windowNanos && stall.startNanos < interval.endNanos)
+                .toList();
+        return stalls.stream()
+                .mapToLong(stall ->
+                        sumOverlapMillis(stalls, new Interval(stall.startNanos, stall.startNanos + windowNanos)))
+                .max()
+                .orElse(0);
+    }
+
+    /** Returns the stalls in the order of their starts. */
+    private List<Interval> readStalls(Lab lab, Predicate<ProcessStatus> filter) throws IOException {
         List<Interval> stalls = new ArrayList<>();
         for (ProcessStatus process : lab.getProcesses()) {
             Path file = directory.resolve(String.valueOf(process.pid()));
@@ -58,6 +81,10 @@ public record StallLog(Path directory) {
             }
         }
         stalls.sort(Comparator.comparingLong(Interval::startNanos));
+        return stalls;
+    }
+
+    private static long sumOverlapMillis(List<Interval> stalls, Interval interval) {
         long sumNanos = 0;
         long countedUntilNanos = interval.startNanos;
         for (Interval stall : stalls) {
