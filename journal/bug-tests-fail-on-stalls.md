@@ -35,3 +35,5 @@ A lab also took a process that another program had stopped for one that it had p
 **Cost.** `TimingTest` adds about half a minute of one core.
 
 **Test.** `TimingTest`, and `LabTest.countersAwaitAProcessUnlessTheLabHasPausedIt`.
+
+A second model reviewed the result and found it still weaker in two places: in `StandbyLabTest`, delays that are scattered over a second add up to a stall, and in `BenchTest`, one stall excuses all timeouts of its phase.

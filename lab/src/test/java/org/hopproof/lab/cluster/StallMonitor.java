@@ -77,7 +77,8 @@ public final class StallMonitor {
             runQueueNanos += runQueueIncreaseNanos;
             boolean wasRunnable = isRunnable;
             isRunnable = readPrefix(statFile).contains(") R ");
-            isStarved = wasRunnable && isRunnable && cpuIncreaseNanos == 0;
+            // A kernel without this accounting reports zero throughout.
+            isStarved = wasRunnable && isRunnable && cpuIncreaseNanos == 0 && cpuNanos > 0;
         }
 
         private String readPrefix(RandomAccessFile file) throws IOException {
@@ -126,7 +127,7 @@ public final class StallMonitor {
                         .getNow()));
             }
         } catch (IOException e) {
-            throw new UncheckedIOException(e);
+            System.err.println("no stall is recorded, so none excuses an outcome: " + e);
         }
         return transport;
     }
