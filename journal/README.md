@@ -132,6 +132,7 @@ the [manual](../docs/README.md) describes the present.
 - [bmp-parallel-link-down](bug-bmp-parallel-link-down.md): Over BMP, one failed link of three unnumbered parallel ones ended all monitoring of the router.
 - [bmp-parallel-links](bug-bmp-parallel-links.md): Over BMP the failure of one unnumbered link ended the leaks of a parallel link.
 - [bmp-shared-link-local-address](bug-bmp-shared-link-local-address.md): Over BMP the second of two neighbors with one link-local address got no verdicts.
+- [bmp-unmatched-withdrawal](bug-bmp-unmatched-withdrawal.md): Over BMP from GoBGP, the withdrawal of a path that the node never got ends a leak of the first table (open).
 - [bounce-at-orderly-stop](bug-bounce-at-orderly-stop.md): An orderly stop of a host left live questions from a distant site undecided.
 - [bundle-offer-dropped](bug-bundle-offer-dropped.md): After a `move`, `status` reported the bundle on none of its relays, although both held it.
 - [cache-growth-exhausts-heap](bug-cache-growth-exhausts-heap.md): One client's announcements ended a node with a small heap in `OutOfMemoryError`.
@@ -153,6 +154,7 @@ the [manual](../docs/README.md) describes the present.
 - [damaged-incident](bug-damaged-incident.md): One flipped bit in `incidents.db` kept the node from starting.
 - [dampened-alternative](bug-dampened-alternative.md): With FRR's `bgp dampening`, a prefix with a leak uses a suppressed route, even after its withdrawal (open).
 - [dead-threads](bug-dead-threads.md): A thread or periodic task that failed stayed dead, often without a log line and with a healthy status.
+- [deferred-request-blocks-removal](bug-deferred-request-blocks-removal.md): A deferred request at an excluded standby blocked the removal of its lost committer.
 - [departed-account-passes-for-current](bug-departed-account-passes-for-current.md): Moving back to a host whose networks had left one after the other refilled the budget of the first.
 - [descriptor-exhaustion](bug-descriptor-exhaustion.md): A few seconds without file descriptors stopped log syncs and replication until a restart.
 - [distant-backup-relay-retried](bug-distant-backup-relay-retried.md): About 1% of the live questions timed out, without any fault, if a prover's second relay was more distant than its first.
@@ -225,10 +227,12 @@ the [manual](../docs/README.md) describes the present.
 - [move-evicts-current-hosts](bug-move-evicts-current-hosts.md): `move` from an outdated backup stopped the only hosts that had the commitment.
 - [move-outdates-backup](bug-move-outdates-backup.md): A `move` of a network with standbys outdated the backup that it was made from.
 - [move-refills-budget](bug-move-refills-budget.md): After a `move`, an old backup refilled the privacy budget.
+- [move-rejects-old-standby](bug-move-rejects-old-standby.md): Beside a standby of 0.3.0, a `move` stayed `catching_up` if another standby had been removed.
 - [move-skips-returned-standby](bug-move-skips-returned-standby.md): `move` lost changes of customers if its backup was taken while the standby was down.
 - [network-backup-lacks-ledger](bug-network-backup-lacks-ledger.md): A backup of one network had no ledger.
 - [network-move-revives-enforcement](bug-network-move-revives-enforcement.md): Moving one network to a running member's host with an old backup turned `report-only` back into `enforce`.
 - [network-move-stops-enforcement](bug-network-move-stops-enforcement.md): Moving one network to a new host with a current backup turned its enforcement off.
+- [new-standby-outside-set](bug-new-standby-outside-set.md): A standby that joins while the committer is down cannot go on alone (open).
 - [newer-backup-cancels-move](bug-newer-backup-cancels-move.md): The newer backup for a `commitment_lost` move cancelled the move.
 - [newer-network-backup-drops-limits](bug-newer-network-backup-drops-limits.md): A second `restore --replace` on a shared host gave another result than a first restore.
 - [no-start-on-full-disk](bug-no-start-on-full-disk.md): A node that worked on a full disk could not restart on it.
@@ -366,6 +370,7 @@ the [manual](../docs/README.md) describes the present.
 - [upgrade-test-shallow-clone](bug-upgrade-test-shallow-clone.md): The upgrade test failed in a shallow clone, and covered only 0.2.0.
 - [upgraded-settings-lost-at-move](bug-upgraded-settings-lost-at-move.md): Current enforcement settings that 0.3.0 had written counted as lost at a `move`, once a standby was added.
 - [upgraded-standby-lacks-base-seed](bug-upgraded-standby-lacks-base-seed.md): A standby's first backup after an upgrade from 0.3.0 expired at the node's next epoch.
+- [upgraded-standby-misses-exclusion](bug-upgraded-standby-misses-exclusion.md): A standby that is upgraded during a partition ignores its exclusion (open).
 - [verify-paused-node](bug-verify-paused-node.md): `verify --input` on a paused node refused about nine routes a second instead of giving up.
 - [warm-up-test-core-count](bug-warm-up-test-core-count.md): `WarmUpTest` always failed on fewer than 4 cores.
 - [webhook-neighbor-role](bug-webhook-neighbor-role.md): Webhook notifications stated the verifier's relationship with its neighbor.

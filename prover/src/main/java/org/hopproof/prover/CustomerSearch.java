@@ -72,11 +72,12 @@ final class CustomerSearch {
         return result;
     }
 
-    /** Returns whether a host of the local set has been removed, with any changes that only it had. */
+    /** Returns whether the local set is superseded, and one of its hosts was removed with any changes that only it had. */
     private boolean hasRemovedHost() {
         StoredNetwork network = prover.getNetwork();
-        return network.inSyncSet().hosts().stream()
-                .anyMatch(host -> network.secrets().findHostPosition(host) < 0);
+        InSyncSet set = network.inSyncSet();
+        return set.fence() < set.minFence()
+                && set.hosts().stream().anyMatch(host -> network.secrets().findHostPosition(host) < 0);
     }
 
     /** Returns whether the latest finished search has merged the copy of every other host. */

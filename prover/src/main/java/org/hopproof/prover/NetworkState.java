@@ -464,7 +464,8 @@ final class NetworkState {
             return Step.WAIT;
         }
         if (!isCommitter(logged, round)) {
-            return !isRemoval && inSyncTracker.isProbingCommitter(logged, round) ? Step.WAIT : Step.TAKE_OVER;
+            // A removal applies after the requests before it, so those must not wait for a lost committer.
+            return !hasQueuedRemoval && inSyncTracker.isProbingCommitter(logged, round) ? Step.WAIT : Step.TAKE_OVER;
         }
         if (isRemoval && prover.getInSyncStatus().isAwaited()) {
             return Step.WAIT;

@@ -90,7 +90,7 @@ class InSyncSetTest extends StandbyTestBase {
         assertThat(second.getProver(1).getHosts()).anyMatch(host -> host.isLocal() && !host.isCurrent());
     }
 
-    private static void failWrites(TestHost host) throws IOException {
+    static void failWrites(TestHost host) throws IOException {
         try (Database database = new Database(host.dataDirectory.resolve(NodeStore.FILE_NAME))) {
             database.executeStatement(
                     "CREATE TRIGGER full BEFORE INSERT ON network_states BEGIN SELECT RAISE(FAIL, 'disk is full'); END");

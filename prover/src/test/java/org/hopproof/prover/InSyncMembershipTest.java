@@ -1,0 +1,111 @@
+package org.hopproof.prover;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.hopproof.net.Polling.waitUntil;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.hopproof.log.directory.HostRecord;
+import org.hopproof.net.Fingerprint;
+import org.hopproof.net.KnownIssue;
+import org.hopproof.prover.ProverFixture.TestHost;
+import org.hopproof.prover.replication.FormerHosts;
+import org.hopproof.prover.replication.RejoinFile;
+import org.hopproof.prover.store.Access;
+import org.hopproof.prover.store.InSyncSet;
+import org.hopproof.prover.store.NodeStore;
+import org.hopproof.prover.store.SecretsRequest;
+import org.hopproof.prover.store.StoredNetwork;
+import org.junit.jupiter.api.Test;
+
+/** The in-sync set while hosts are added, removed or upgraded. */
+class InSyncMembershipTest extends StandbyTestBase {
+    /** Stops the standby, and gives it the store of version 0.3.0, which has no set. */
+    private void eraseSetOfStandby() throws IOException {
+        second.stop();
+        try (NodeStore store = NodeStore.open(second.dataDirectory)) {
+            store.saveNetworks(List.of(store.loadNetwork(1).withInSyncSet(InSyncSet.NONE)));
+        }
+    }
+
+    @Test
+    void removalOfALostCommitterAppliesBehindADeferredRequest() throws IOException {
+        setPartitioned(true);
+        waitUntilExcluded(second);
+        first.stop();
+        try (NodeStore store = NodeStore.open(second.dataDirectory)) {
+            SecretsRequest.Queued rotation =
+                    store.addRequest(1, SecretsRequest.replaceCredential(Access.ROUTER, "router"));
+            SecretsRequest.Queued removal = store.addRequest(1, SecretsRequest.removeHost(first.fingerprint));
+
+            waitUntil(() -> !store.hasRequest(rotation) && !store.hasRequest(removal));
+        }
+        assertThat(getLogged().isHostedBy(first.fingerprint)).isFalse();
+    }
+
+    @Test
+    void copyWithoutASetConfirmsAHostThatRemovedAnotherAndWasNeverExcluded() throws IOException {
+        first.stop();
+        eraseSetOfStandby();
+        InSyncSetTest.failWrites(second);
+        // A set keeps a removed host until the fence rises.
+        try (NodeStore store = NodeStore.open(first.dataDirectory)) {
+            Set<Fingerprint> hosts = Set.of(first.fingerprint, second.fingerprint, fixture.createHost().fingerprint);
+            StoredNetwork network = store.loadNetwork(1);
+            store.saveNetworks(List.of(network.withInSyncSet(
+                    new InSyncSet(getLoggedFence(), hosts, network.inSyncSet().pendingEdits(), 0, 0))));
+        }
+        first.fenceAppender = commands -> CompletableFuture.failedFuture(new IOException("the fence must stay"));
+        second.startAsync();
+        first.startAsync();
+        Prover prover = first.getProver(1);
+        waitUntil(() -> !prover.getPartners().isEmpty() && first.mirror.getView() != null);
+
+        CustomerSearch search = new CustomerSearch(prover, new FormerHosts(first.dataDirectory));
+        waitUntil(() -> {
+            Round round = new Round(
+                    first.mirror.getView(),
+                    null,
+                    first.fingerprint,
+                    System.nanoTime(),
+                    0,
+                    null,
+                    () -> {},
+                    (sender, copies) -> CompletableFuture.completedFuture(null));
+            return search.pollResult(getLogged(), round) != CustomerSearch.Result.WAITING && search.hasAllReplies();
+        });
+        assertThat(search.getFoundView()).isNotNull();
+    }
+
+    @Test
+    @KnownIssue
+    void standbyThatIsUpgradedInAPartitionNoticesItsExclusion() throws IOException {
+        setPartitioned(true);
+        eraseSetOfStandby();
+        addCustomer(first, 5).join();
+        second.start();
+
+        assertThat(second.getProver(1).getInSyncStatus().isInSync()).isFalse();
+    }
+
+    @Test
+    @KnownIssue
+    void standbyThatJoinedWithoutItsCommitterGoesOnAlone() throws IOException {
+        List<HostRecord> partners = List.of(getRecord(first), getRecord(second));
+        TestHost third = fixture.createHost();
+        configureReplication(third);
+        RejoinFile.create(third.replication.identity(), getRecord(third), partners, 1)
+                .save(third.replication.rejoinFile());
+        submitRequest(first, SecretsRequest.addHosts(List.of(getRecord(first), getRecord(second), getRecord(third))));
+        waitUntil(() -> second.getProver(1).getNetwork().secrets().findHostPosition(third.fingerprint) >= 0);
+        first.stop();
+        restartOn(third, null);
+        second.stop();
+
+        assertThatCode(third.group.getReadBarrier().awaitCurrent(third.getProver(1))::join)
+                .doesNotThrowAnyException();
+    }
+}
