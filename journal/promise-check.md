@@ -482,3 +482,21 @@ Models that wrote none of the product checked them on one shared machine. The in
 | 200 reproductions of bugs, on real processes | 1e2caa1a | 182 passed. Four of the others passed after later fixes, and 14 show known issues |
 | A recorded history with its own checker: 34 faults, 629 acknowledged changes, 82,051 results | 10edc0c0 | No violation |
 | The same with partial partitions: 49 faults, 1,154 acknowledged changes, 91,882 results | 2f1903e8 | No violation |
+
+## Runs on the fixes of 0.4.0
+
+Before them, the check last ran on `5ec141a4`, a build before the fixes of 0.4.0, and found no violation: 12 virtual machines of 8 cores, 20,000 updates a second,
+13,250,205 results, 1,899 acknowledged changes and 17 faults. Each tolerated fault left at least 99.96% of the other machines' updates decided in time, and failover took
+at most 949 ms. Beside 0.2.0, on one overloaded machine, that build **failed** on changes and a read at 0.2.0 hosts, and on availability.
+
+Then `promises/run-local` ran three times, on one machine of 32 cores that other work kept at a load average of 25 to 70. None had a violation.
+
+| Build | Updates a second | Results | Acknowledged changes | Longest failover |
+|---|---|---|---|---|
+| 1b5a8ba4 | 2,000 | 850,720 | 1,019 of 1,528 | 596 ms |
+| daeef1a3 | 5,000 | 2,065,715 | 922 of 1,441 | 602 ms |
+| daeef1a3, two machines upgraded from 0.3.0 | 5,000 | 2,066,290 | 988 of 1,543 | 599 ms |
+
+In the first run one key rotation [never finished](bug-rotation-restarted-by-takeovers.md), which the checker does not count as a violation.
+
+Of the 143 reproductions that models wrote for 72a28ff1, 138 passed at be1ae01f. Four show known issues, and one [could not finish](bug-new-standby-outside-set.md).
