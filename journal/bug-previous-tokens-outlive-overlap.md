@@ -5,7 +5,6 @@ A model found it, testing ff77d149. It was never released.
 - **Symptom.** Under `guess_limit = 0`, a route with the previous tokens was `valid` 45 s after the overlap, while a host was `ready` and had no warning.
   Either the only host's disk was full, or the committer was down and its standby ran 0.3.0. The same held while all hosts were down.
 - **Cause.** Since 300b1649 an overlap's bundle held each answer under the previous key too. A bundle has no expiry, so only another epoch ended that, which needs a host of this version and a write.
-- **Fix.** That commit is undone. No bundle of a new epoch holds anything under the previous key, and a host checks the overlap against its clock for each live question.
+- **Fix.** That commit was undone. [Its replacement](bug-overlap-opens-no-sealed-answer.md) has each relay check the overlap against its clock, as a host does for each live question.
   A fix for each trigger would have left the case in which all hosts are down.
-- **Cost.** [The bug that it had fixed](bug-overlap-opens-no-sealed-answer.md) is open again, as in 0.3.0. That one yields `unknown`, and never accepts a revoked token.
 - **Test.** `SealingTest.previousTokensOpenNoSealedAnswerAfterTheOverlapWithoutAnotherEpoch`.

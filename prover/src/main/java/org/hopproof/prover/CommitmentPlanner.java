@@ -111,9 +111,14 @@ record CommitmentPlanner(Prover prover) {
         return index >= 0 && index < leafCount;
     }
 
-    /** Subjects past the size limit, former neighbors first, are left to live questions. */
+    /**
+     * Subjects past the size limit, former neighbors first, are left to live questions. Only a rotation without an overlap
+     * drops former neighbors, since the holder of a token that still works would see that their entry is gone.
+     */
     private int[] selectSubjects(BundleSpec previous, Policy policy, int leafCount, Directory directory) {
-        boolean isRotated = previous.isSealed() && !hasCurrentTokenKey(previous);
+        boolean isRotated = previous.isSealed()
+                && !hasCurrentTokenKey(previous)
+                && !prover.getBudget().getState().hasRotatedWithOverlap();
         return IntStream.concat(
                         IntStream.of(policy.getNeighbors()),
                         isRotated ? IntStream.empty() : IntStream.of(previous.subjects()))

@@ -18,6 +18,11 @@ final class NetworkBundles {
             CommittedPolicy tree, byte[] signingKey, BundlePublisher.Offer offer, CompletableFuture<?> sent) {}
 
     private final List<Entry> entries = new ArrayList<>(0);
+    private final Prover prover;
+
+    NetworkBundles(Prover prover) {
+        this.prover = prover;
+    }
 
     /** Offers the bundles of the two trees under {@code keys}, and withdraws all others. */
     void updateOffers(
@@ -41,10 +46,12 @@ final class NetworkBundles {
             return;
         }
         byte[] federationKey = round.directory().getFederation().publicKey();
+        byte[] tokenKey = tree.getMetadata().bundle().tokenKey();
         BundlePublisher.Offer offer = publisher.offerBundle(
                 tree.policy().asn(),
                 tree.toStored().root(),
-                () -> BundleBuilder.buildBundle(tree, keys, federationKey).toBytes());
+                () -> BundleBuilder.buildBundle(tree, prover.getBudget().findOverlap(tokenKey), keys, federationKey)
+                        .toBytes());
         tree.setOffer(offer);
         CompletableFuture<?> sent = CompletableFuture.completedFuture(null);
         if (isAwaited && tree.getMetadata().bundle().isSealed()) {

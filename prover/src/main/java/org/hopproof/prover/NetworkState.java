@@ -77,7 +77,7 @@ final class NetworkState {
 
     private final Prover prover;
     private final CommitmentPlanner planner;
-    private final NetworkBundles bundles = new NetworkBundles();
+    private final NetworkBundles bundles;
     private final NetworkTrees trees;
     private final RequestQueue requests;
     private final RecommitTimer recommitTimer = new RecommitTimer();
@@ -102,6 +102,7 @@ final class NetworkState {
         this.prover = prover;
         this.historyReader = historyReader;
         planner = new CommitmentPlanner(prover);
+        bundles = new NetworkBundles(prover);
         trees = new NetworkTrees(prover);
         inSyncTracker = new InSyncTracker(prover, formerHosts);
         requests = new RequestQueue(prover, inSyncTracker);

@@ -9,7 +9,9 @@ import static org.hopproof.prover.ProverFixture.withProviders;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.time.InstantSource;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -17,7 +19,6 @@ import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.hopproof.core.policy.Policy;
 import org.hopproof.core.sealed.SealedAnswerCipher;
-import org.hopproof.net.KnownIssue;
 import org.hopproof.prover.ProverFixture.TestHost;
 import org.hopproof.prover.budget.BudgetSettings;
 import org.hopproof.prover.budget.BudgetState;
@@ -33,6 +34,9 @@ class SealingTest extends ProverTestBase implements BundlePublisher {
     private final Map<String, Supplier<byte[]>> builders = new ConcurrentHashMap<>();
     private TestHost host;
     private Prover prover;
+
+    /** False for a relay of release 0.3.0. */
+    private boolean hasRelayExpiry = true;
 
     @BeforeEach
     void startSealing() throws IOException {
@@ -94,7 +98,12 @@ class SealingTest extends ProverTestBase implements BundlePublisher {
                 idAndKey.array(),
                 0);
         Bundle bundle = buildBundle();
-        int entry = bundle.findEntry(idAndKey.getLong(), idAndKey.getLong());
+        int entry = bundle.findEntry(idAndKey.getLong(0), idAndKey.getLong(8));
+        if (entry < 0 && hasRelayExpiry) {
+            InstantSource clock =
+                    InstantSource.offset(InstantSource.system(), Duration.ofMillis(fixture.wallOffsetMillis));
+            entry = bundle.findExpiringEntry(idAndKey.getLong(0), idAndKey.getLong(8), clock);
+        }
         if (entry < 0) {
             return null;
         }
@@ -144,14 +153,72 @@ class SealingTest extends ProverTestBase implements BundlePublisher {
     }
 
     @Test
-    @KnownIssue
     void previousTokensOpenSealedAnswersDuringTheOverlap() throws IOException {
         BudgetState previous = prover.getBudget().getState();
         prover.getBudget().rotateTokenKey(Duration.ofDays(1)).join();
         assertThat(decryptAnswer(2, previous)).isNotNull().isEqualTo(decryptAnswer(2));
     }
 
-    /** A bundle has no expiry, so the relays keep serving it while no host can commit another epoch. */
+    @Test
+    void previousTokenOfAFormerCustomerDoesNotShowThatTheLinkHasEnded() throws IOException {
+        prover.setPolicy(withProviders(1, 2)).join();
+        BudgetState previous = prover.getBudget().getState();
+        prover.getBudget().rotateTokenKey(Duration.ofDays(1)).join();
+        assertThat(decryptAnswer(4, previous)).isNotNull();
+    }
+
+    @Test
+    void relayThatKnowsNoExpiryServesOnlyTheCurrentTokens() throws IOException {
+        BudgetState previous = prover.getBudget().getState();
+        prover.getBudget().rotateTokenKey(Duration.ofDays(1)).join();
+        hasRelayExpiry = false;
+        assertThat(decryptAnswer(2)).isNotNull();
+        assertThat(decryptAnswer(2, previous)).isNull();
+    }
+
+    @Test
+    void nextRotationEndsTheTokensOfAnOverlap() throws IOException {
+        BudgetState first = prover.getBudget().getState();
+        prover.getBudget().rotateTokenKey(Duration.ofDays(1)).join();
+        BudgetState second = prover.getBudget().getState();
+        prover.getBudget().rotateTokenKey(Duration.ZERO).join();
+        assertThat(decryptAnswer(2, first)).isNull();
+        assertThat(decryptAnswer(2, second)).isNull();
+    }
+
+    @Test
+    void epochAfterTheOverlapHoldsNothingUnderThePreviousKey() throws IOException {
+        BudgetState previous = prover.getBudget().getState();
+        int entryCount = buildBundle().getEntryCount();
+        prover.getBudget().rotateTokenKey(Duration.ofDays(1)).join();
+        fixture.wallOffsetMillis = Duration.ofDays(2).toMillis();
+        prover.setPolicy(withProviders(1, 2)).join();
+        assertThat(buildBundle().getEntryCount()).isEqualTo(entryCount);
+        assertThat(decryptAnswer(2, previous)).isNull();
+    }
+
+    /** Release 0.3.0 builds the bundle without the previous key, and a relay may get both. */
+    @Test
+    void bundleOfAnOverlapHoldsEveryEntryOfTheBundleWithoutIt() throws IOException {
+        prover.getBudget().rotateTokenKey(Duration.ofDays(1)).join();
+        Bundle half = BundleBuilder.buildBundle(
+                prover.getCurrent(),
+                prover.getNetwork().keys(),
+                fixture.log.getFederation().publicKey());
+
+        assertThat(listSealedAnswers(buildBundle()))
+                .hasSize(2 * half.getEntryCount())
+                .doesNotHaveDuplicates()
+                .containsAll(listSealedAnswers(half));
+    }
+
+    private static List<ByteBuffer> listSealedAnswers(Bundle bundle) {
+        return IntStream.range(0, bundle.getEntryCount())
+                .mapToObj(entry -> ByteBuffer.wrap(bundle.copySealedAnswer(entry)))
+                .toList();
+    }
+
+    /** The relays keep the bundle while no host can commit another epoch. */
     @Test
     void previousTokensOpenNoSealedAnswerAfterTheOverlapWithoutAnotherEpoch() throws IOException {
         BudgetState previous = prover.getBudget().getState();
@@ -171,7 +238,7 @@ class SealingTest extends ProverTestBase implements BundlePublisher {
                 .join();
         prover.setPolicy(withProviders(1, 6)).join();
         assertThat(decryptAnswer(2)).startsWith(host.sendQuestion(1, 2).opening());
-        prover.getBudget().rotateTokenKey(Duration.ofDays(1)).join();
+        prover.getBudget().rotateTokenKey(Duration.ZERO).join();
         assertThat(fixture.getLoggedEpoch(1)).isEqualTo(5);
         assertThat(decryptAnswer(2)).isNull();
         assertThat(decryptAnswer(6)).isNotNull();

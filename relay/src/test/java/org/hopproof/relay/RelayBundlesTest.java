@@ -20,6 +20,7 @@ import org.hopproof.net.Identity;
 import org.hopproof.net.Transport;
 import org.hopproof.relay.bundle.Bundle;
 import org.hopproof.relay.bundle.BundleFrames;
+import org.hopproof.relay.bundle.BundleWriter;
 import org.hopproof.relay.bundle.LookupFrames;
 import org.hopproof.relay.link.Frames;
 import org.hopproof.relay.link.QueueBudget;
@@ -30,6 +31,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Bundles and lookups over real sockets and files. */
 @Timeout(120)
@@ -108,6 +111,28 @@ class RelayBundlesTest {
 
     private static void waitForAnswer(RawHost link, Bundle bundle) {
         waitUntil(() -> link.lookUpEntry(bundle, 0), getAnswer(bundle, 0)::equals);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"3600, false", "3600, true", "-1, false", "-1, true"})
+    void servesExpiringEntriesOnlyBeforeTheirExpiry(long remainingSeconds, boolean isPredecessor) throws Exception {
+        byte[] answer = new byte[Member.SEALED_LENGTH];
+        Arrays.fill(answer, (byte) 7);
+        BundleWriter writer = new BundleWriter(1, 1, member.createRoot(1), Member.SEALED_LENGTH, 4);
+        writer.addEntry(Unpooled.copyLong(3, 4).array(), 0, answer, 0);
+        writer.beginExpiringEntries(System.currentTimeMillis() + 1000 * remainingSeconds, answer);
+        writer.addEntry(Unpooled.copyLong(5, 6).array(), 0, answer, 0);
+        member.commitEpoch(1);
+        host.publishBundles(writer.buildBundle(
+                answer, member.keys().getSigner(), network.log.getFederation().publicKey()));
+        waitUntil(() -> host.lookUpId(1, 1, 3, 4), ByteBufUtil.hexDump(answer)::equals);
+        if (isPredecessor) {
+            publishEpoch(member, 2, 4);
+        }
+
+        assertThat(host.lookUpId(1, 1, 5, 6))
+                .isEqualTo(remainingSeconds > 0 ? ByteBufUtil.hexDump(answer) : RawHost.MISS);
+        assertThat(host.lookUpId(1, 1, 0, 0)).isEqualTo(RawHost.MISS);
     }
 
     @Test

@@ -175,6 +175,17 @@ public final class Budget {
                 : null;
     }
 
+    /** The key that a rotation has replaced, which callers must not modify, and the wall time until which it works. */
+    public record Overlap(byte[] previousTokenKey, long endMillis) {}
+
+    /** Returns null unless {@code tokenKey} is the current key, and its predecessor still works. */
+    public @Nullable Overlap findOverlap(byte[] tokenKey) {
+        BudgetState current = state;
+        return Arrays.equals(tokenKey, current.tokenKey) && isInOverlap(current)
+                ? new Overlap(current.previousTokenKey, current.overlapEndMillis)
+                : null;
+    }
+
     private boolean isInOverlap(BudgetState state) {
         return state.overlapEndMillis != 0 && group.getWallMillis() < state.overlapEndMillis;
     }

@@ -170,6 +170,11 @@ public final class BudgetState {
         return tokenKey;
     }
 
+    /** Returns whether the last rotation had an overlap, which may have ended since. */
+    public boolean hasRotatedWithOverlap() {
+        return overlapEndMillis != 0;
+    }
+
     /** Returns the secret and permanent number, from 1 to 16, that is added to a bundle's subject count. */
     public int deriveBundleOffset() {
         return 1 + (int) (new KeyedHash().compute(subjectKey, Purpose.BUNDLE_OFFSET, 0, 0, 0, 0) % MAX_BUNDLE_OFFSET);

@@ -6,12 +6,19 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.time.InstantSource;
 
 /**
  * One network's sealed answers for one root: a {@link BundleHeader} and a body. The body has all ids in ascending
  * unsigned order, and then their sealed answers in the same order. Immutable; nobody may modify the body or its indexes.
+ *
+ * <p>Some entries may expire. The first entry then has the id {@code 0 (8) | mask (8)}, and the expiry in wall milliseconds
+ * (8) in place of an answer. The lower half of an expiring entry's id is XORed with the mask. Hosts get no ids, so they
+ * cannot learn the mask, and a relay of release 0.3.0, which knows no expiry, gives them none of these entries.
  */
 public final class Bundle {
+    static final long EXPIRY_ID_HIGH = 0;
+
     private final BundleHeader header;
     private final ByteBuf body;
 
@@ -103,6 +110,16 @@ public final class Bundle {
     /** Returns where an id would be if the ids were evenly spaced. */
     public int estimateEntry(long idHigh) {
         return (int) (((idHigh >>> Integer.SIZE) * entryCount) >>> Integer.SIZE);
+    }
+
+    /** Returns the index of the expiring entry with this id, or -1 if there is none or {@code clock} has reached the expiry. */
+    public int findExpiringEntry(long idHigh, long idLow, InstantSource clock) {
+        boolean isServed = entryCount > 0
+                && getIdHigh(0) == EXPIRY_ID_HIGH
+                // The id with two zero halves would otherwise select the first entry.
+                && idHigh != EXPIRY_ID_HIGH
+                && clock.millis() < view.getLong(getAnswerOffset(0));
+        return isServed ? findEntry(idHigh, idLow ^ getIdLow(0)) : -1;
     }
 
     /**

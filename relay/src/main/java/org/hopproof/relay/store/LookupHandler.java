@@ -3,6 +3,7 @@ package org.hopproof.relay.store;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import java.nio.ByteBuffer;
+import java.time.InstantSource;
 import java.util.Arrays;
 import org.hopproof.relay.bundle.Bundle;
 import org.hopproof.relay.bundle.BundleHeader;
@@ -98,6 +99,9 @@ public final class LookupHandler {
         if (current != null && current.getEpoch() == epoch) {
             entryIndexes[index] = current.findEntry(idHigh, idLow);
             if (entryIndexes[index] < 0) {
+                entryIndexes[index] = current.findExpiringEntry(idHigh, idLow, InstantSource.system());
+            }
+            if (entryIndexes[index] < 0) {
                 bundles[index] = null;
                 entryIndexes[index] = LookupFrames.MISS;
             }
@@ -106,8 +110,14 @@ public final class LookupHandler {
         int prover = batch.getInt(offset + LookupFrames.PROVER);
         boolean hasEpoch = false;
         for (Bundle bundle : store.findBundles(prover)) {
-            hasEpoch |= bundle.getEpoch() == epoch;
-            entryIndexes[index] = bundle.getEpoch() == epoch ? bundle.findEntry(idHigh, idLow) : -1;
+            if (bundle.getEpoch() != epoch) {
+                continue;
+            }
+            hasEpoch = true;
+            entryIndexes[index] = bundle.findEntry(idHigh, idLow);
+            if (entryIndexes[index] < 0) {
+                entryIndexes[index] = bundle.findExpiringEntry(idHigh, idLow, InstantSource.system());
+            }
             if (entryIndexes[index] >= 0) {
                 bundles[index] = bundle;
                 return;
