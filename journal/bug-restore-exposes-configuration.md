@@ -4,7 +4,6 @@ A model found it, testing ff77d149. No release has it. The file can hold the web
 
 **Cause.** `NodeConfig.save` always wrote mode 0644.
 
-**Fix.** An existing file keeps its mode. The rewrite still drops the file's comments; they remain in `data/replaced-*`, and the warning says so.
-There is no cost.
+**Fix.** An existing file keeps its mode. There is no cost.
 
 **Test.** `RestoreReplaceTest.keepsTheModeOfTheConfigurationWhoseLimitsItTightens`.

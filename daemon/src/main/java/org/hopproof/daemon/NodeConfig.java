@@ -4,10 +4,13 @@ import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import org.hopproof.core.BadInputException;
 import org.hopproof.http.api.HttpSettings;
 import org.hopproof.http.aspa.AspaSettings;
@@ -16,6 +19,7 @@ import org.hopproof.log.directory.HostRoute;
 import org.hopproof.net.Address;
 import org.hopproof.net.DurableFiles;
 import org.hopproof.net.Json;
+import org.hopproof.net.TomlEditor;
 import org.hopproof.prover.budget.BudgetSettings;
 import org.hopproof.router.bgp.BgpSettings;
 import org.hopproof.router.bmp.BmpSettings;
@@ -113,9 +117,26 @@ public final class NodeConfig {
         }
     }
 
-    /** An existing {@code file} keeps its mode, because the webhook URL in it is a secret. */
     public void save(Path file) throws IOException {
-        byte[] content = Json.TOML.writeValueAsBytes(this);
+        writeFile(file, Json.TOML.writeValueAsBytes(this));
+    }
+
+    /** Sets {@link #budget}, and edits only the changed values in {@code file}. {@code limits} may drop no limit. */
+    public void saveBudget(Path file, BudgetSettings limits) throws IOException {
+        JsonNode previous = Json.TOML.valueToTree(budget);
+        String text = Files.readString(file);
+        for (Map.Entry<String, JsonNode> limit :
+                Json.TOML.<JsonNode>valueToTree(limits).properties()) {
+            if (!limit.getValue().equals(previous.get(limit.getKey()))) {
+                text = TomlEditor.setValue(text, "budget", limit.getKey(), limit.getValue());
+            }
+        }
+        writeFile(file, text.getBytes(StandardCharsets.UTF_8));
+        budget = limits;
+    }
+
+    /** An existing {@code file} keeps its mode, because the webhook URL in it is a secret. */
+    private static void writeFile(Path file, byte[] content) throws IOException {
         if (Files.exists(file)) {
             DurableFiles.writeSecret(
                     file,

@@ -87,7 +87,7 @@ public final class Json {
      * {@link #TOML} writes a table as dotted keys, after which strict TOML forbids that table's header. An operator
      * may append one nevertheless, and its values replace those of the dotted keys.
      */
-    private static JsonNode readToml(String text) throws IOException {
+    static ObjectNode readToml(String text) throws IOException {
         int tableOffset = TABLE_HEADER
                 .matcher(text)
                 .results()

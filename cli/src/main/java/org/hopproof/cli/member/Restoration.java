@@ -422,10 +422,8 @@ final class Restoration {
         BudgetSettings stricter = saved.selectStricter(config.budget);
         if (!stricter.equals(config.budget)) {
             needsArchive = true;
-            config.budget = stricter;
-            config.save(configFile);
-            warnings.add("[budget] in " + configFile + " now has the stricter of its limits and the backup's."
-                    + " The file's comments remain only in its archived copy.");
+            config.saveBudget(configFile, stricter);
+            warnings.add("[budget] in " + configFile + " now has the stricter of its limits and the backup's.");
         }
     }
 

@@ -62,6 +62,21 @@ class RestoreReplaceTest extends RestoreTestBase {
     }
 
     @Test
+    void keepsTheTextOfTheConfigurationWhoseLimitsItTightens() throws IOException {
+        Path configFile = getConfig(nodeDirectory);
+        String text = "# Ask the NOC first.\n" + Files.readString(configFile) + "\n[budget] # audited\n";
+        Files.writeString(configFile, text + "disclosure_limit = 5\n");
+        saveBackup();
+        Files.writeString(configFile, text + "guess_limit = 64 # raised for a test\n");
+
+        restoreBackup(nodeDirectory, "--replace");
+
+        assertThat(configFile)
+                .content()
+                .isEqualTo(text + "disclosure_limit = 5\nguess_limit = 32 # raised for a test\n");
+    }
+
+    @Test
     void archivesAStoreWhoseReadsFail() throws IOException {
         saveBackup();
         Path dataDirectory = nodeDirectory.resolve("data");
