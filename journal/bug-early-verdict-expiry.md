@@ -9,6 +9,6 @@ affected or not. It also took a pause of the process for the time of a scan.
 **Fix.** The estimate counts the paths and routes that await a refresh, and only a visit for each other path. The measured rate counts at most
 250 ms of a pause. The expiry scan has its own cursor, since it would otherwise take as long as a concurrent scan for another change.
 
-**Cost.** Not measured. [A later fix](bug-mass-expiry-before-23-seconds.md) covers the failed refresh of very many paths.
+**Cost.** Not measured. [A later fix](bug-mass-expiry-before-23-seconds.md) ends no verdict early.
 
 **Tests.** `VerdictExpiryTest`.

@@ -1,25 +1,26 @@
-# When the refresh of many paths failed at once, all their verdicts turned `unknown` well before 23 s
+# When the refresh of many paths failed at once, verdicts turned `unknown` before 23 s, or outlasted the 30 s
 
-A model found it by reading the fix in [bug-early-verdict-expiry.md](bug-early-verdict-expiry.md). No release has it.
+A model found it by reading the fix in [bug-early-verdict-expiry.md](bug-early-verdict-expiry.md). Release 0.3.0 misses the 30 s, and ends no verdict early.
 
-**Cause.** Verdicts ended earlier by the whole estimated time of the scan that ends them, as if that scan had to finish at 23 s. It has until 30 s.
-The estimate also included the time in which a scan yields to new updates, and did not fall as the scan proceeded.
+**Cause.** Each route needs an evaluation and a push, about 4 µs together, and only memory limits their number. So no scan can end every table between 23 and 30 s.
 
-**Fix.** The expiry scan starts at the expiry, has most of the event loop at once, and precedes the table's other scans. Only an estimate above 6 s
-moves it forward, and it stops again when the rest fits. The estimate is 1.5 times the measured time of the loop's evaluations.
-
+**Failed attempts.** The first ended verdicts earlier by the estimated time of the scan. The second moved only the part of the scan that did not fit after 23 s.
 One session of distinct leaked paths, whose witness commits and is killed; real processes, one run each, on a busy machine:
 
 | Paths | First leak ends | Standing at 22.7 s | Last leak ends |
 |---|---|---|---|
-| 800,000 | 23.1 s | All | 26.6 s |
-| 3,000,000 | 10.6 s | 799,408 | 26.7 s |
-| 3,000,000, before the fix | 8.1 s | None | 20.7 s |
+| 3,000,000, first attempt | 8.1 s | None | 20.7 s |
+| 3,000,000, second attempt | 10.6 s | 799,408 | 26.7 s |
+| 800,000, second attempt | 23.1 s | All | 26.6 s |
 
-**The limit.** Each route needs an evaluation and a push, here 4 µs together. So 3,000,000 need 12 s, and cannot all end between 23 and 30 s.
-The 30 s come first, because an outdated verdict is wrong and an early `unknown` is not. For the same reason one event loop cannot refresh more than
-about 6,000,000 paths in 30 s. Only a new frame that ends many verdicts at once would lift that, and BGP has none.
+Both gave up the 23 s, and still missed the 30 s past an estimated 6,000,000 paths, or after a stale log, which no estimate foresees.
+A limit of 1,000,000 paths for each event loop was rejected: it leaves the further routes unverified at all times, and is too high on a slower machine.
 
-**Cost.** While verdicts expire, new updates wait up to 4 ms. One more subtraction for each step of a scan; not measured.
+**Fix.** No verdict ends early. Every scan has a deadline, 28 s after the last sync that showed the old state. At a missed deadline the node closes the session's connection,
+which ends any number of verdicts at once. Tables share the event loop equally, so a small one beside a large one finishes. A scan within 5 s of its deadline starts at once and gets most of the loop,
+and the expiry scan also covers the paths that wait for a peering's window. After a pause of over 2 s no session is closed for 5 s, since the pause made the scans late.
 
-**Tests.** `VerdictExpiryTest`: `manyLeaksWhoseRefreshFailsAtOnceAllStandFor23Seconds` and `eventLoopThatIsTooSlowEndsOnlyAPartOfTheLeaksEarly`.
+**Cost.** Availability past about 1,000,000 paths of one event loop whose refresh fails: the session's unaffected verdicts end too, and its client must connect and announce again.
+A stream connection loses all its sessions. One more pass over the running scans in each tick and step; not measured. No change of protocol.
+
+**Tests.** `VerdictExpiryTest`, `StreamServerTest.closesTheConnectionOfASessionThatTheVerifierAborts` and `BgpSessionTest.endsTheSessionWhenTheVerifierAbortsOneOfItsPartitions`.

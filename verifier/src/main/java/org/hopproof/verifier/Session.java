@@ -157,6 +157,12 @@ final class Session implements VerifierSession, RouteTable.Listener {
     }
 
     @Override
+    public void onTableAbort(String cause) {
+        runGuarded(() -> listener.onSessionAbort(cause));
+        close();
+    }
+
+    @Override
     public void onMalformedRoute(long routeId, Update route, Result result) {
         WatchedTable.RouteReport report = new WatchedTable.RouteReport(id, clientName, routeId, route, result);
         verifier.leakListeners.forEach(leakListener -> runGuarded(() -> leakListener.onMalformedRoute(report)));

@@ -14,6 +14,12 @@ public interface VerdictListener {
     /** Reports that the verdict, the reason, a flag or the leaking hops of a watched route differ from the last report. */
     default void onVerdictChange(long routeId, Result result) {}
 
+    /**
+     * Reports that the verifier closes the session, because it could not refresh the watched routes in time. Their verdicts
+     * no longer hold, so a listener that watches routes must end its client's connection.
+     */
+    default void onSessionAbort(String cause) {}
+
     /** Returns whether results wait to be read, so that refreshes should pause for as long as their deadline allows. */
     default boolean isCongested() {
         return false;

@@ -211,7 +211,7 @@ final class SimulatedFederation implements Clock {
         return nowMillis;
     }
 
-    private void syncLog() {
+    void syncLog() {
         if (isLogReachable) {
             view = new LogView(log.getDirectory(), TimeUnit.MILLISECONDS.toNanos(nowMillis), nowMillis);
         }

@@ -72,6 +72,7 @@ abstract class SimulationTestBase {
         int readableChangeCount = Integer.MAX_VALUE;
 
         long latencyMillis;
+        boolean isAborted;
 
         Router(VerifierClient client, int loopIndex) {
             session = client.openSession(verifier.getEventLoops().get(loopIndex), this);
@@ -100,6 +101,11 @@ abstract class SimulationTestBase {
         @Override
         public void onVerdict(long requestId, Result result) {
             results.put(requestId, result.copy());
+        }
+
+        @Override
+        public void onSessionAbort(String cause) {
+            isAborted = true;
         }
 
         @Override

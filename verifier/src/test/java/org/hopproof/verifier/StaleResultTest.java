@@ -129,6 +129,7 @@ class StaleResultTest extends SimulationTestBase {
         federation.advanceTime(P4_MILLIS - 2_000);
 
         assertThat(reports.resultsByRouteId.size()).isZero();
+        assertThat(router.isAborted).isFalse();
     }
 
     @ParameterizedTest

@@ -8,6 +8,7 @@ import org.hopproof.core.policy.Policy;
 import org.hopproof.verifier.SimulatedProver.Behavior;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A leak whose refresh fails stands for about 23 s, whatever else its event loop watches. */
@@ -64,20 +65,77 @@ class VerdictExpiryTest extends SimulationTestBase {
         federation.advanceTime(22_900);
         assertThat(reports.resultsByRouteId.size()).isEqualTo(400_000);
         waitUntil(2_000, reports.resultsByRouteId::isEmpty);
+        assertThat(router.isAborted).isFalse();
     }
 
-    /** The event loop needs about 11 s for these paths, of which only 7 s can follow the expiry. */
-    @Test
-    void eventLoopThatIsTooSlowEndsOnlyAPartOfTheLeaksEarly() {
+    /** The event loop needs about 11 s or 110 s for these paths, of which only 5 s can follow the expiry. */
+    @ParameterizedTest
+    @ValueSource(ints = {250, 2_500})
+    void tableThatIsTooLargeKeepsItsLeaksFor23SecondsAndEndsBefore30(int clockReadMicros) {
         LeakReports reports = new LeakReports(verifier, "router");
         announceRoutes(300_000, route -> createPath(EAST, LEAKER, WEST, 100_000 + route));
-        federation.clockReadMicros = 250;
+        Router smallRouter = new Router(verifier.createClient("small"), 0);
+        smallRouter.announceRoute(LEAK_ID, createPath(EAST, LEAKER, WEST, NON_MEMBER));
+        // The event loop sees the sync at its next tick.
+        federation.syncLog();
+        federation.advanceTime(50);
 
         changeAndStopWitness();
+        federation.clockReadMicros = clockReadMicros;
 
         federation.advanceTime(22_900);
-        assertThat(reports.resultsByRouteId.size()).isGreaterThan(60_000);
+        assertThat(reports.resultsByRouteId.size()).isEqualTo(300_000);
         waitUntil(6_100, reports.resultsByRouteId::isEmpty);
+        assertThat(router.isAborted).isTrue();
+        assertThat(smallRouter.isAborted).isFalse();
+        assertThat(smallRouter.results.get(LEAK_ID).leakProven).isFalse();
+    }
+
+    /** The event loop needs about 2 s or 11 s for these paths, after the log has become stale at 25 s. */
+    @ParameterizedTest
+    @CsvSource({"50000, false", "300000, true"})
+    void staleLogEndsEveryLeakBefore30Seconds(int pathCount, boolean isAbortExpected) {
+        LeakReports reports = new LeakReports(verifier, "router");
+        announceRoutes(pathCount, route -> createPath(EAST, LEAKER, WEST, 100_000 + route));
+        federation.syncLog();
+        federation.isLogReachable = false;
+        federation.clockReadMicros = 250;
+
+        waitUntil(29_000, reports.resultsByRouteId::isEmpty);
+
+        assertThat(router.isAborted).isEqualTo(isAbortExpected);
+    }
+
+    /** The scan takes about 2 s, and the process is paused in it until after its deadline. */
+    @ParameterizedTest
+    @ValueSource(ints = {500, 24_000})
+    void pauseDuringAScanAbortsNoSession(int pauseStartMillis) {
+        LeakReports reports = new LeakReports(verifier, "router");
+        announceRoutes(50_000, route -> createPath(EAST, LEAKER, WEST, 100_000 + route));
+        federation.clockReadMicros = 250;
+        changeAndStopWitness();
+        federation.advanceTime(pauseStartMillis);
+
+        federation.nowMillis += 60_000;
+
+        waitUntil(5_000, reports.resultsByRouteId::isEmpty);
+        federation.advanceTime(30_000);
+        assertThat(router.isAborted).isFalse();
+    }
+
+    /** The refresh takes about 11 s, and its change may be as old as the outage. */
+    @Test
+    void changeDuringALogOutageAbortsNoSession() {
+        announceRoutes(300_000, route -> createPath(EAST, LEAKER, WEST, 100_000 + route));
+        federation.isLogReachable = false;
+        federation.advanceTime(40_000);
+        federation.clockReadMicros = 250;
+
+        federation.isLogReachable = true;
+        federation.commitPolicy(new Policy(WEST, listAsns(LEAKER), NONE, NONE));
+        federation.advanceTime(30_000);
+
+        assertThat(router.isAborted).isFalse();
     }
 
     private void announceRoutes(int routeCount, IntFunction<Update> pathsByRouteId) {

@@ -121,6 +121,11 @@ final class ServerSession {
         }
 
         @Override
+        public void onSessionAbort(String cause) {
+            group.abortConnection(cause);
+        }
+
+        @Override
         public boolean isCongested() {
             return group.isCongested();
         }

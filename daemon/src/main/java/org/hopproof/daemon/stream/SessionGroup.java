@@ -150,6 +150,10 @@ final class SessionGroup {
         writeFrame(Frames.ROUTE_RESULT, sessionId, requestId, routeId, result);
     }
 
+    void abortConnection(String cause) {
+        flow.abortConnection(cause, null);
+    }
+
     boolean isCongested() {
         return flow.isCongested();
     }

@@ -58,6 +58,11 @@ final class ScriptedVerifier implements Verifier {
         return routeCount;
     }
 
+    void abortSessions() {
+        sessions.forEach(
+                session -> session.eventLoop.execute(() -> session.listener.onSessionAbort("a planted cause")));
+    }
+
     private Result createEcho(Update update) {
         if (update.path[0] == FAILING_ASN) {
             throw new OutOfMemoryError("a planted failure");

@@ -158,6 +158,21 @@ class StreamServerTest {
     }
 
     @Test
+    void closesTheConnectionOfASessionThatTheVerifierAborts() throws Exception {
+        try (var fixture = new StreamFixture(StreamLimits.DEFAULT);
+                var client = fixture.new RawClient()) {
+            client.openSession();
+            client.sendHex(ANNOUNCE);
+            readText(client, 0x84);
+
+            fixture.verifiers.get(0).abortSessions();
+
+            waitUntil(() -> fixture.verifiers.get(0).getOpenSessionCount() == 0);
+            assertClosed(client);
+        }
+    }
+
+    @Test
     void answersEveryRequestOfAClientThatOutrunsTheBufferLimit() throws Exception {
         int requestCount = 100_000;
         StreamLimits limits = createLimits(8, 600, 2 << 20);

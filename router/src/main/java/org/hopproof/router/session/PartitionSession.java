@@ -179,6 +179,14 @@ final class PartitionSession {
         }
 
         @Override
+        public void onSessionAbort(String cause) {
+            connection.executeInSession(() -> {
+                connection.logWarning(cause);
+                connection.onResourceLimit(cause);
+            });
+        }
+
+        @Override
         public void onFlush() {
             if (!isInBatch && !verdicts.isEmpty()) {
                 returnVerdicts(() -> {});

@@ -343,6 +343,17 @@ class BgpSessionTest extends BgpSessionTestBase {
     }
 
     @Test
+    void endsTheSessionWhenTheVerifierAbortsOneOfItsPartitions() {
+        TestRouter router = establish(ALL, ALL);
+        exchange(router, ROUTE + LEAK);
+
+        verifier.abortFirstSession();
+
+        assertThat(router.receiveMessages()).containsExactly("error 6/8");
+        assertThat(verifier.getWatchedRoutes()).isEmpty();
+    }
+
+    @Test
     void boundsTheMemoryOfAllRoutersTogether() {
         String table = encodeTable(2500, encodeAttribute(0xC0, 99, "00".repeat(4000)));
         TestRouter first = establish(ALL, ALL);

@@ -194,6 +194,10 @@ public final class ManualVerifier implements Verifier {
         isReporting = false;
     }
 
+    public void abortFirstSession() {
+        sessions.remove(0).listener.onSessionAbort("a planted cause");
+    }
+
     public List<String> getWatchedRoutes() {
         return sessions.stream()
                 .flatMap(session -> session.routes.keySet().stream().map(session::readRoute))

@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import org.hopproof.core.crypto.SecretHash;
+import org.hopproof.log.client.LogView;
 import org.hopproof.verifier.cache.AnswerCache;
 import org.hopproof.verifier.evaluation.Evaluation;
 import org.hopproof.verifier.evaluation.OwnPolicy;
@@ -37,8 +38,9 @@ import org.jspecify.annotations.Nullable;
  * open, it evaluates a path from the cache and leaves the questions to a retry.
  *
  * <p>Scans share one cursor that wraps around, so a change does not wait for the scan of an earlier one. The expiry scan
- * has its own cursor and asks nothing, so neither a change nor another member can stall it. It starts at the expiry and
- * has {@link #EXPIRY_SCAN_MILLIS}. Only the verdicts that the event loop could not end in that time are ended earlier.
+ * has its own cursor and asks nothing, so neither a change nor another member can stall it. It starts at the expiry.
+ *
+ * <p>Every scan on which an outdated verdict depends has a deadline. See {@link #hasMissedDeadline}.
  */
 final class RouteRefresher {
     @FunctionalInterface
@@ -69,11 +71,16 @@ final class RouteRefresher {
     /** Expiries within this time share one scan. */
     private static final int EXPIRY_RESOLUTION_MILLIS = 500;
 
-    /** The time from an expiry to the 30 s in which a verdict reflects a change, less the resolution and a margin. */
-    private static final int EXPIRY_SCAN_MILLIS = 6_000;
+    /** The 30 s in which a verdict reflects a change, less the time to end a session. */
+    static final int DEADLINE_MILLIS = 28_000;
 
-    /** Leaves a refresh its {@link #REFRESH_MARGIN_MILLIS} before the first verdict ends. */
-    private static final int MAX_SCAN_ESTIMATE_MILLIS = 21_000 + EXPIRY_SCAN_MILLIS;
+    /** The time from an expiry to its deadline. Any scan that is this close to its deadline is overdue. */
+    static final int EXPIRY_SCAN_MILLIS = DEADLINE_MILLIS - WatchScheduler.OLD_VERDICT_LIFETIME_MILLIS;
+
+    /** A host stops opening its commitment at most 20 s after a change that it may have missed. */
+    private static final int LOST_COMMITMENT_SCAN_MILLIS = DEADLINE_MILLIS - 20_000;
+
+    private static final int STALE_LOG_SCAN_MILLIS = DEADLINE_MILLIS - (int) LogView.USABLE_MILLIS;
 
     /** A scan joins a running one at most this often, which bounds their number. */
     private static final int SCAN_INTERVAL_MILLIS = 2_000;
@@ -120,6 +127,7 @@ final class RouteRefresher {
     private static final class Changes {
         final IntSet asns = new IntOpenHashSet(4);
         final int expiryMillis;
+        final Timer deadline = new Timer();
         boolean affectsAllPaths;
 
         Changes(int expiryMillis) {
@@ -184,6 +192,7 @@ final class RouteRefresher {
 
     private boolean isExpiryScanRunning;
     private int expiryCursor;
+    private int expiryDeadlineMillis;
 
     RouteRefresher(
             WatchedPaths paths,
@@ -204,18 +213,22 @@ final class RouteRefresher {
         wasLogUsable = log.isUsable();
     }
 
-    /** Notes new epochs. Verdicts that rest on the old ones may stand until {@code expiryMillis}. */
-    void addChanges(IntCollection asns, int expiryMillis) {
+    /** Notes new epochs. Verdicts that rest on the old ones may stand until {@code expiryMillis}, and not past {@code deadlineMillis}. */
+    void addChanges(IntCollection asns, int expiryMillis, int deadlineMillis) {
         Changes changes = openChanges(expiryMillis, getDelayMillis(ASSUMED_PROVIDER_COUNT, MAX_SHORT_WINDOW_MILLIS));
+        // The scan for a stale log has its own deadline, and leaves no verdict of the old epochs.
+        changes.deadline.setIfEarlier(wasLogUsable ? deadlineMillis : getNowMillis() + DEADLINE_MILLIS);
         changes.affectsAllPaths |= changes.asns.size() + asns.size() > MAX_TRACKED_CHANGES;
         if (!changes.affectsAllPaths) {
             changes.asns.addAll(asns);
         }
     }
 
-    /** Evaluates every path again at once. */
-    void refreshAllPaths() {
-        openChanges(getExpiryCutoffMillis() + REFRESH_MARGIN_MILLIS, 0).affectsAllPaths = true;
+    /** Evaluates every path again, from now on and within {@code scanMillis}. */
+    private void refreshAllPaths(int scanMillis) {
+        Changes changes = openChanges(getNowMillis() + REFRESH_MARGIN_MILLIS, 0);
+        changes.affectsAllPaths = true;
+        changes.deadline.setIfEarlier(getNowMillis() + scanMillis);
     }
 
     /** Retries a path that lacks a link token or a peer claim. It waits twice as long while the cache gets no new answer. */
@@ -248,21 +261,32 @@ final class RouteRefresher {
                 return scan.changes.expiryMillis;
             }
         }
-        return waitingChanges != null ? waitingChanges.expiryMillis : getExpiryCutoffMillis() + REFRESH_MARGIN_MILLIS;
+        return waitingChanges != null ? waitingChanges.expiryMillis : getNowMillis() + REFRESH_MARGIN_MILLIS;
     }
 
     boolean hasExpired(int pathId) {
-        return paths.getExpiryMillis(pathId) - getExpiryCutoffMillis() <= 0;
+        return paths.getExpiryMillis(pathId) - getNowMillis() <= 0;
     }
 
-    /** Returns the latest expiry of the verdicts that end now. */
-    private int getExpiryCutoffMillis() {
-        return getNowMillis() + Math.max(0, scanEstimateMillis - EXPIRY_SCAN_MILLIS);
+    /** Returns whether a scan has not ended in time, so that a verdict that it has not reached could outlast the 30 s. */
+    boolean hasMissedDeadline() {
+        return hasDeadlineBefore(getNowMillis());
+    }
+
+    private boolean hasDeadlineBefore(int millis) {
+        for (int index = 0; index < scans.size(); index++) {
+            Changes changes = scans.get(index).changes;
+            if (changes != null && changes.deadline.isDue(millis)) {
+                return true;
+            }
+        }
+        return isExpiryScanRunning && millis - expiryDeadlineMillis >= 0;
     }
 
     boolean hasOverdueScan() {
         return isExpiryScanRunning
-                || (!scans.isEmpty() && getNowMillis() - scans.get(0).startMillis >= OVERDUE_SCAN_MILLIS);
+                || (!scans.isEmpty() && getNowMillis() - scans.get(0).startMillis >= OVERDUE_SCAN_MILLIS)
+                || hasDeadlineBefore(getNowMillis() + EXPIRY_SCAN_MILLIS);
     }
 
     /** Returns the work units of an expiry scan if every outstanding refresh fails, including the pushes. */
@@ -289,7 +313,7 @@ final class RouteRefresher {
         if (isExpiryScanRunning || !log.isUsable() || (waitingChanges != null && waitingChanges.affectsAllPaths)) {
             return false;
         }
-        int endMillis = getNowMillis() + (int) Math.min(backlogMillis, MAX_SCAN_ESTIMATE_MILLIS) + PAUSE_MARGIN_MILLIS;
+        int endMillis = getNowMillis() + (int) Math.min(backlogMillis, DEADLINE_MILLIS) + PAUSE_MARGIN_MILLIS;
         if (expiryTimer.isDue(endMillis)) {
             return false;
         }
@@ -316,19 +340,28 @@ final class RouteRefresher {
     void startScanIfDue(long expiryScanMillis) {
         int nowMillis = getNowMillis();
         OwnPolicy.Snapshot snapshot = ownPolicy.findSnapshot(log.getDirectory());
-        if (snapshot != lastSnapshot || (wasLogUsable && !log.isUsable())) {
-            refreshAllPaths();
+        if (wasLogUsable && !log.isUsable()) {
+            refreshAllPaths(STALE_LOG_SCAN_MILLIS);
+        } else if (snapshot != lastSnapshot) {
+            refreshAllPaths(snapshot == null ? LOST_COMMITMENT_SCAN_MILLIS : DEADLINE_MILLIS);
         }
         lastSnapshot = snapshot;
         wasLogUsable = log.isUsable();
-        scanEstimateMillis = (int) Math.min(expiryScanMillis, MAX_SCAN_ESTIMATE_MILLIS);
-        if (!isExpiryScanRunning && expiryTimer.resetIfDue(getExpiryCutoffMillis())) {
+        scanEstimateMillis = (int) Math.min(expiryScanMillis, DEADLINE_MILLIS);
+        if (paths.getExpiringPathCount() == 0) {
+            expiryTimer.isSet = false;
+            isExpiryScanRunning = false;
+        } else if (!isExpiryScanRunning && expiryTimer.resetIfDue(nowMillis)) {
             isExpiryScanRunning = true;
             expiryCursor = WatchedPaths.FIRST_ID;
+            expiryDeadlineMillis = expiryTimer.dueMillis - EXPIRY_RESOLUTION_MILLIS + EXPIRY_SCAN_MILLIS;
         }
-        if (scans.isEmpty() || nowMillis - scans.get(scans.size() - 1).startMillis >= SCAN_INTERVAL_MILLIS) {
+        boolean isUrgent = waitingChanges != null && waitingChanges.deadline.isDue(nowMillis + EXPIRY_SCAN_MILLIS);
+        if (isUrgent
+                || scans.isEmpty()
+                || nowMillis - scans.get(scans.size() - 1).startMillis >= SCAN_INTERVAL_MILLIS) {
             Changes changes = null;
-            if (changeTimer.resetIfDue(nowMillis)) {
+            if (changeTimer.resetIfDue(isUrgent ? changeTimer.dueMillis : nowMillis)) {
                 changes = waitingChanges;
                 waitingChanges = null;
             }
@@ -483,7 +516,9 @@ final class RouteRefresher {
         boolean isDeferred = false;
         for (int position = paths.getLength(pathId) - 1; position >= 0 && !isDue; position--) {
             if (changes.asns.contains(paths.getAsn(pathId, position))) {
-                isDeferred = peeringHop >= 0 && (position == peeringHop || position == peeringHop + 1);
+                isDeferred = peeringHop >= 0
+                        && (position == peeringHop || position == peeringHop + 1)
+                        && getNowMillis() - changes.expiryMillis < 0;
                 isDue = !isDeferred;
             }
         }
@@ -492,6 +527,7 @@ final class RouteRefresher {
         }
         if (isDeferred) {
             paths.setFlags(pathId, DEFERRED, true);
+            scheduleExpiry(pathId);
             if (scan.deferredLinks == null) {
                 scan.deferredLinks = new LongOpenCustomHashSet(SecretHash.LONG_STRATEGY);
             }

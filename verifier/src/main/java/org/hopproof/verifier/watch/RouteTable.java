@@ -43,6 +43,9 @@ public final class RouteTable extends PathSource {
         /** Ends all leaks in one call. Not called for a table without a leak. */
         void onTableClose(int leakCount);
 
+        /** The table cannot be kept current. Unlike the other methods, this one must close it. */
+        void onTableAbort(String cause);
+
         void onMalformedRoute(long routeId, Update route, Result result);
 
         void onBlockedHop(int prover, int subject);
@@ -148,6 +151,12 @@ public final class RouteTable extends PathSource {
         if (leakCount > 0) {
             listener.onTableClose(leakCount);
         }
+    }
+
+    void abort() {
+        listener.onTableAbort("a verifier thread could not refresh " + routes.getSize() + " watched routes on "
+                + paths.getPathCount() + " paths within " + RouteRefresher.DEADLINE_MILLIS / 1_000
+                + " s of a change; give the node more threads, or watch fewer routes");
     }
 
     /**

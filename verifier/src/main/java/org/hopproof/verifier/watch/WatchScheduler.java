@@ -34,7 +34,10 @@ public final class WatchScheduler {
     private static final int WORK_UNITS_PER_STEP = 256;
 
     /** The usability window, less the time for one more attempt and its push. */
-    private static final int OLD_VERDICT_LIFETIME_MILLIS = 23_000;
+    static final int OLD_VERDICT_LIFETIME_MILLIS = 23_000;
+
+    /** A longer time between two ticks is a pause of the process, which says nothing about the size of a table. */
+    private static final int MAX_TICK_GAP_MILLIS = 2_000;
 
     final ScheduledExecutorService eventLoop;
     final LogReader log;
@@ -61,6 +64,11 @@ public final class WatchScheduler {
 
     /** At the last tick, the estimated time for the remaining work of all scans. */
     private long backlogMillis;
+
+    private long tickMillis;
+
+    /** When the last pause ended. */
+    private long resumeMillis;
 
     public WatchScheduler(
             ScheduledExecutorService eventLoop,
@@ -103,12 +111,15 @@ public final class WatchScheduler {
     }
 
     private void handleDirectoryChange(IntCollection changedAsns, LogView previous) {
-        addChanges(changedAsns, LogReader.toMillis(previous.syncSendMonotonicNanos()) + OLD_VERDICT_LIFETIME_MILLIS);
+        addChanges(changedAsns, LogReader.toMillis(previous.syncSendMonotonicNanos()), OLD_VERDICT_LIFETIME_MILLIS);
     }
 
-    private void addChanges(IntCollection asns, long expiryMillis) {
+    /** {@code changeMillis} is the earliest time at which the networks may have changed. */
+    private void addChanges(IntCollection asns, long changeMillis, int lifetimeMillis) {
+        int expiryMillis = (int) changeMillis + lifetimeMillis;
+        int deadlineMillis = (int) changeMillis + RouteRefresher.DEADLINE_MILLIS;
         if (!asns.isEmpty()) {
-            tables.forEach(table -> table.refresher.addChanges(asns, (int) expiryMillis));
+            tables.forEach(table -> table.refresher.addChanges(asns, expiryMillis, deadlineMillis));
         }
     }
 
@@ -126,9 +137,10 @@ public final class WatchScheduler {
         log.refresh();
         AspaRecords newest = aspaSupplier.get();
         if (newest != aspaRecords) {
-            addChanges(IntArrayList.wrap(newest.findChangedCustomers(aspaRecords)), log.getNowMillis());
+            addChanges(IntArrayList.wrap(newest.findChangedCustomers(aspaRecords)), log.getNowMillis(), 0);
             aspaRecords = newest;
         }
+        abortLateTables();
         long expiryWorkUnits = 0;
         for (RouteTable table : tables) {
             expiryWorkUnits += table.refresher.getExpiryWorkUnits();
@@ -144,6 +156,21 @@ public final class WatchScheduler {
         }
         backlogMillis = estimator.estimateMillis(remainingWorkUnits);
         scheduleSlice();
+    }
+
+    /** Ending a session ends all its verdicts at once, whatever their number and the speed of the event loop. */
+    private void abortLateTables() {
+        long nowMillis = log.getNowMillis();
+        if (nowMillis - tickMillis > MAX_TICK_GAP_MILLIS) {
+            resumeMillis = nowMillis;
+        }
+        tickMillis = nowMillis;
+        if (nowMillis - resumeMillis >= RouteRefresher.EXPIRY_SCAN_MILLIS && !scanningTables.isEmpty()) {
+            scanningTables.stream()
+                    .filter(table -> table.refresher.hasMissedDeadline())
+                    .toList()
+                    .forEach(RouteTable::abort);
+        }
     }
 
     private void scheduleSlice() {
