@@ -49,8 +49,7 @@ final class Committer {
     private static final int MAX_BATCH_SIZE = 2048;
 
     /** Limit on the networks in one append, which keeps the commands of each in one of the client's requests. */
-    private static final int MAX_FENCE_RAISE_COUNT =
-            RemoteLogClient.MAX_BATCH_COUNT / InSyncTracker.EXCLUSION_INCREMENT;
+    private static final int MAX_FENCE_RAISE_COUNT = RemoteLogClient.MAX_BATCH_COUNT / FenceRaiser.MAX_INCREMENT;
 
     /** How often the timers of all networks are checked while the directory does not change. */
     private static final long SCAN_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(5);

@@ -2,17 +2,14 @@ package org.hopproof.prover;
 
 import java.util.Arrays;
 import java.util.Comparator;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.hopproof.log.client.LogView;
-import org.hopproof.log.directory.Command;
-import org.hopproof.log.directory.Commands;
+import org.hopproof.log.directory.HostRecord;
 import org.hopproof.net.Fingerprint;
 import org.hopproof.prover.CustomerSearch.Result;
 import org.hopproof.prover.replication.FormerHosts;
@@ -26,20 +23,11 @@ import org.jspecify.annotations.Nullable;
  * Maintains one network's {@link InSyncSet} on one host. The invariant is that a change of customers is acknowledged only
  * once every host has it that the log's fence lets count itself as in sync.
  *
- * <p>The log must not show such a change, so the committer raises the fence for other events: whenever it loses contact
- * with a host of the set, and at its start, which voids the appends of its earlier process. One thread uses it at a time.
+ * <p>The {@link FenceRaiser} shrinks the set. One thread uses this class at a time.
  */
 final class InSyncTracker {
-    /** A raise is a series of round trips through a standby, which versions before 0.4.0 replay as takeovers. */
-    private static final int START_INCREMENT = InSyncSet.MAX_FENCE_LAG;
-
-    /** Also invalidates the set of a standby whose concurrent takeover was the first of the series. */
-    static final int EXCLUSION_INCREMENT = InSyncSet.MAX_FENCE_LAG + 2;
-
     /** How long a standby that reaches another host waits to be added to the set before it fetches copies itself. */
     private static final long FETCH_DELAY_NANOS = TimeUnit.SECONDS.toNanos(2);
-
-    private record FenceRaise(int fromFence, int increment, Set<Fingerprint> excludedHosts) {}
 
     /** What {@link #pollCopies} waits for. */
     private record CopiedState(int fence, CustomerEdits pendingEdits, CustomerEdits confirmedEdits) {}
@@ -47,18 +35,9 @@ final class InSyncTracker {
     private final Prover prover;
     private final FormerHosts formerHosts;
     private final CustomerSearch search;
-
-    /** The hosts that this process has excluded by raising the fence to {@link #exclusionFence}. */
-    private final Set<Fingerprint> excludedHosts = new HashSet<>(0);
-
-    private int exclusionFence = -1;
-    private @Nullable FenceRaise plannedRaise;
-    private @Nullable Long contactLossNanos;
+    private final FenceRaiser fenceRaiser;
     private @Nullable Long outOfSyncNanos;
     private boolean hasSeenLog;
-
-    /** The fence that an append of an earlier process may cite; -1 unless this host started as a committer with a standby. */
-    private int startFence = -1;
 
     /** The root of a commitment with a whole list of customers, which supersedes the changes that this host may lack. */
     private byte @Nullable [] replacementRoot;
@@ -67,7 +46,11 @@ final class InSyncTracker {
     private long copyStartNanos;
     private @Nullable CompletableFuture<LogView> copySync;
 
-    InSyncTracker(Prover prover, FormerHosts formerHosts) {
+    /** The hosts that had the {@link #copiedState} before {@link #copySync} was sent. */
+    private List<Fingerprint> copiedHosts = List.of();
+
+    InSyncTracker(Prover prover, FormerHosts formerHosts, FenceRaiser fenceRaiser) {
+        this.fenceRaiser = fenceRaiser;
         this.prover = prover;
         this.formerHosts = formerHosts;
         search = new CustomerSearch(prover, formerHosts);
@@ -79,14 +62,7 @@ final class InSyncTracker {
 
     /** Returns whether the network must be reconciled again even if the directory and the partners' health stay. */
     boolean needsPolling() {
-        return !isInSync()
-                || contactLossNanos != null
-                || prover.getPartners().stream()
-                        .anyMatch(partner -> partner.isUp() && excludedHosts.contains(getFingerprint(partner)));
-    }
-
-    private static Fingerprint getFingerprint(Partner partner) {
-        return partner.getHost().fingerprint();
+        return !isInSync() || fenceRaiser.needsPolling();
     }
 
     void setReplacementRoot(byte[] root) {
@@ -97,27 +73,32 @@ final class InSyncTracker {
     boolean updateSet(LoggedNetwork logged, Round round, boolean isMoveRequested) {
         StoredNetwork network = prover.getNetwork();
         boolean isCommitter = round.host().equals(logged.findCommitter());
-        if (logged.getFence() != exclusionFence) {
-            excludedHosts.clear();
-        }
-        InSyncSet set = network.inSyncSet().limitFence(logged.getFence()).dropConfirmed(network.customerEdits());
+        fenceRaiser.observeLog(logged, isCommitter);
+        InSyncSet set = network.inSyncSet()
+                .limitFence(logged.getFence())
+                .applyPlan(round.host(), logged.getFence())
+                .dropConfirmed(network.customerEdits());
         if (!hasSeenLog) {
             hasSeenLog = true;
-            startFence = isCommitter && !logged.listStandbys().isEmpty() ? logged.getFence() : -1;
-            if (isCommitter && !isMoveRequested && hasMissedExclusion(set, logged)) {
-                set = set.raiseMinFence(logged.getFence() - EXCLUSION_INCREMENT + 1);
+            // A committer saves the plan of each exclusion, so this one has an old disk, or a copy from an excluded
+            // host.
+            if (isCommitter && !isMoveRequested && logged.getFence() - set.fence() >= FenceRaiser.EXCLUSION_INCREMENT) {
+                set = set.raiseMinFence(logged.getFence() - FenceRaiser.EXCLUSION_INCREMENT + 1);
             }
+        }
+        if (!isCommitter || logged.isOutdated(network)) {
+            set = set.withRestored(false);
         }
         boolean isInSync = set.includesHost(round.host(), logged.getFence(), isCommitter);
         if (!isCommitter) {
-            set = recordExclusion(set, logged, round, isMoveRequested);
-        } else if (!logged.isOutdated(network) && (isInSync || pollRecovery(logged, round, isMoveRequested))) {
-            set = issueSet(set, logged, round);
+            set = updateStandbySet(set, logged, round, isMoveRequested);
+        } else if (!logged.isOutdated(network) && (isInSync || pollRecovery(set, logged, round, isMoveRequested))) {
+            set = issueSet(set.withRestored(false), logged, round);
         }
         boolean hasChanged = !set.equals(network.inSyncSet());
         if (hasChanged) {
             prover.setNetwork(network.withInSyncSet(set));
-            if (isCommitter) {
+            if (isCommitter || (isInSync && !network.inSyncSet().hosts().containsAll(set.hosts()))) {
                 prover.copyToPartners();
             }
         }
@@ -131,14 +112,12 @@ final class InSyncTracker {
         return hasChanged;
     }
 
-    /** Returns whether a committer that starts with {@code set} has an old disk, or a copy from a host that it may have excluded. */
-    private static boolean hasMissedExclusion(InSyncSet set, LoggedNetwork logged) {
-        return logged.getFence() - set.fence() >= EXCLUSION_INCREMENT && logged.getFence() != set.plannedFence();
-    }
-
-    private InSyncSet recordExclusion(InSyncSet set, LoggedNetwork logged, Round round, boolean isMoveRequested) {
-        if (!logged.isHostedBy(round.host())) {
-            if (isMoveRequested && formerHosts.listHosts(prover.getNetwork()).isEmpty()) {
+    private InSyncSet updateStandbySet(InSyncSet set, LoggedNetwork logged, Round round, boolean isMoveRequested) {
+        boolean isHosted = logged.isHostedBy(round.host());
+        if (!isHosted) {
+            if (set.hosts().isEmpty()
+                    || (isMoveRequested
+                            && formerHosts.listHosts(prover.getNetwork()).isEmpty())) {
                 return set;
             }
             if (!isMoveRequested
@@ -148,18 +127,36 @@ final class InSyncTracker {
                 return set.raiseMinFence(logged.getFence());
             }
         }
-        return set.includesHost(round.host(), logged.getFence(), false)
+        List<Fingerprint> listedHosts = prover.getNetwork().secrets().hosts().stream()
+                .map(HostRecord::fingerprint)
+                .toList();
+        if (!set.includesHost(round.host(), logged.getFence(), false)) {
+            // An upgraded committer may have excluded this host before it has received any set.
+            return (set.hosts().isEmpty() ? set.addHosts(listedHosts) : set)
+                    .raiseMinFence(logged.getFence() - InSyncSet.MAX_FENCE_LAG);
+        }
+        // This host has every change that was acknowledged before a binding, and pollCopies covers the later ones.
+        return set.hosts().isEmpty() || !isHosted
                 ? set
-                : set.raiseMinFence(logged.getFence() - InSyncSet.MAX_FENCE_LAG);
+                : set.addHosts(listedHosts.stream().filter(logged::isHostedBy).toList());
     }
 
     /** Returns whether this host, which was out of sync, has or has superseded every acknowledged change by now. */
-    private boolean pollRecovery(LoggedNetwork logged, Round round, boolean isMoveRequested) {
+    private boolean pollRecovery(InSyncSet set, LoggedNetwork logged, Round round, boolean isMoveRequested) {
         if (Arrays.equals(replacementRoot, logged.getRoot())) {
             replacementRoot = null;
             return true;
         }
-        return (isMoveRequested ? pollMoveSearch(logged, round) : search.pollResult(logged, round)) == Result.FOUND;
+        if (isMoveRequested) {
+            return pollMoveSearch(logged, round) == Result.FOUND;
+        }
+        Result result = search.pollResult(logged, round);
+        // As on a network's only host, a restore stands for the operator's statement that no change followed the
+        // backup.
+        return result == Result.FOUND
+                || (result == Result.NOT_FOUND
+                        && set.isRestored()
+                        && set.hosts().contains(round.host()));
     }
 
     /** Merges the copies of the hosts that a move stops, and returns whether this host has their changes. */
@@ -178,17 +175,16 @@ final class InSyncTracker {
         if (!prover.hasPartners()) {
             return InSyncSet.NONE;
         }
-        Set<Fingerprint> hosts = new HashSet<>(Set.of(round.host()));
-        for (Partner partner : prover.getPartners()) {
-            Fingerprint host = getFingerprint(partner);
-            if (partner.isUp() && partner.hasCopy(prover.getAsn())) {
-                excludedHosts.remove(host);
-            }
-            if (logged.isHostedBy(host) && !excludedHosts.contains(host)) {
-                hosts.add(host);
-            }
-        }
-        return set.merge(new InSyncSet(logged.getFence(), Set.copyOf(hosts), set.pendingEdits(), 0, 0));
+        Set<Fingerprint> excludedHosts = fenceRaiser.pollExcludedHosts();
+        return set.merge(InSyncSet.create(logged.getFence(), Set.of(round.host()), excludedHosts, set.pendingEdits())
+                .addHosts(listBoundPartners(logged)));
+    }
+
+    private List<Fingerprint> listBoundPartners(LoggedNetwork logged) {
+        return prover.getPartners().stream()
+                .map(partner -> partner.getHost().fingerprint())
+                .filter(logged::isHostedBy)
+                .toList();
     }
 
     private void publishStatus(LoggedNetwork logged, Round round, boolean isCommitter) {
@@ -217,34 +213,42 @@ final class InSyncTracker {
         prover.setInSyncStatus(new InSyncStatus(false, isAwaited, lastView));
     }
 
-    /** Returns the other hosts of the set that lack the committer's copy or have failed their last call. */
-    private List<Partner> listLaggingHosts(LoggedNetwork logged) {
-        Set<Fingerprint> hosts = prover.getNetwork().inSyncSet().hosts();
-        return prover.getPartners().stream()
-                .filter(partner ->
-                        hosts.contains(getFingerprint(partner)) && logged.isHostedBy(getFingerprint(partner)))
-                .filter(partner -> partner.isDown() || !partner.hasCopy(prover.getAsn()))
-                .toList();
+    /** Returns when the state that {@link #pollCopies} waits for last changed. */
+    long getCopyStartNanos() {
+        return copyStartNanos;
     }
 
     /**
      * Returns whether every host of the set has the present customers and pending edits, and a later sync has shown the
-     * set's fence. Any later takeover then includes them. For a committer that is in sync.
+     * set's fence and no binding of a further host. Any later takeover or binding then includes them. For a committer that
+     * is in sync.
      */
     boolean pollCopies(LoggedNetwork logged, Round round) {
         if (copySync == null || copySync.isCompletedExceptionally()) {
-            if (!listLaggingHosts(logged).isEmpty()) {
+            if (!fenceRaiser.listLaggingHosts(logged).isEmpty()) {
                 return false;
             }
+            copiedHosts = prover.getNetwork().inSyncSet().hosts().stream()
+                    .filter(logged::isHostedBy)
+                    .toList();
             copySync = prover.syncLog();
             copySync.thenRun(round.wakeUp());
         }
         if (!copySync.isDone() || copySync.isCompletedExceptionally()) {
             return false;
         }
+        InSyncSet set = prover.getNetwork().inSyncSet();
         LoggedNetwork synced = LoggedNetwork.find(copySync.join().directory(), prover.getAsn());
-        return synced != null
-                && synced.getFence() == prover.getNetwork().inSyncSet().fence();
+        if (synced == null || synced.getFence() != set.fence()) {
+            return false;
+        }
+        if (listBoundPartners(synced).stream()
+                .allMatch(host ->
+                        copiedHosts.contains(host) || set.excludedHosts().contains(host))) {
+            return true;
+        }
+        copySync = null;
+        return false;
     }
 
     /** Returns whether this host is out of sync, and has yet to find out whether it reaches its committer. */
@@ -262,63 +266,5 @@ final class InSyncTracker {
     boolean isCutOffFromCommitter() {
         Partner committer = prover.findCommitterPartner();
         return !isInSync() && committer != null && committer.isDown();
-    }
-
-    /** Returns whether an append of this committer's earlier process may still be accepted. */
-    boolean needsStartRaise(LoggedNetwork logged) {
-        return logged.getFence() == startFence && !logged.listStandbys().isEmpty();
-    }
-
-    /**
-     * Returns whether the fence must be raised now. The prover's network must be saved before that.
-     *
-     * @param mayRaise whether this host is a committer that can decide routes, and has no change that the raise would void
-     * @param isAwaitingCopies whether a change waits in {@link #pollCopies}, which a busy host may delay only for a time
-     */
-    boolean planFenceRaise(LoggedNetwork logged, Round round, boolean mayRaise, boolean isAwaitingCopies) {
-        Set<Fingerprint> lostHosts = !mayRaise
-                ? Set.of()
-                : listLaggingHosts(logged).stream()
-                        .filter(partner -> partner.isDown()
-                                || (isAwaitingCopies && !partner.isAwaited(round.nowNanos() - copyStartNanos)))
-                        .map(InSyncTracker::getFingerprint)
-                        .collect(Collectors.toSet());
-        plannedRaise = null;
-        if (lostHosts.isEmpty()) {
-            contactLossNanos = null;
-        } else if (contactLossNanos == null) {
-            // A committer that has lost the log too must not block its thread in an append.
-            contactLossNanos = round.nowNanos();
-            prover.syncLog();
-        } else if (round.syncNanos() - contactLossNanos >= 0) {
-            Set<Fingerprint> hosts = new HashSet<>(excludedHosts);
-            hosts.addAll(lostHosts);
-            plannedRaise = new FenceRaise(logged.getFence(), EXCLUSION_INCREMENT, hosts);
-            StoredNetwork network = prover.getNetwork();
-            prover.setNetwork(network.withInSyncSet(
-                    network.inSyncSet().withPlannedFence(logged.getFence() + EXCLUSION_INCREMENT)));
-        }
-        // A standby that lacks the set of the present fence would take this raise for an exclusion.
-        if (mayRaise && needsStartRaise(logged) && listLaggingHosts(logged).isEmpty() && plannedRaise == null) {
-            plannedRaise = new FenceRaise(startFence, START_INCREMENT, Set.of());
-        }
-        return plannedRaise != null;
-    }
-
-    /** Signs the planned raise, whose commands must be appended in one request. */
-    List<Command> signFenceRaise(LoggedNetwork logged) {
-        return Commands.raiseFence(
-                logged.directory(),
-                prover.getAsn(),
-                Objects.requireNonNull(logged.findKeys(prover.getNetwork())),
-                logged.listStandbys().get(0),
-                Objects.requireNonNull(plannedRaise).increment() / 2);
-    }
-
-    /** Call it once the log has accepted every command of the planned raise, and the mirror shows them. */
-    void confirmFenceRaise() {
-        FenceRaise raise = Objects.requireNonNull(plannedRaise);
-        exclusionFence = raise.fromFence() + raise.increment();
-        excludedHosts.addAll(raise.excludedHosts());
     }
 }

@@ -92,7 +92,8 @@ record LoggedNetwork(Directory directory, int index) {
     /** Returns whether {@code host}, which stores {@code network}, has every acknowledged change of customers. */
     boolean isInSync(StoredNetwork network, Fingerprint host) {
         InSyncSet set = network.inSyncSet();
-        return set.hosts().isEmpty() || set.includesHost(host, getFence(), host.equals(findCommitter()));
+        return (set.hosts().isEmpty() && !isHostedBy(host))
+                || set.applyPlan(host, getFence()).includesHost(host, getFence(), host.equals(findCommitter()));
     }
 
     /** Returns {@code merged} with the in-sync set of {@code remote}, which {@code sender} stores, if that is newer. */
@@ -100,7 +101,7 @@ record LoggedNetwork(Directory directory, int index) {
         InSyncSet remoteSet = remote.inSyncSet();
         if (remoteSet.hosts().isEmpty() && sender.equals(findCommitter()) && !isOutdated(remote)) {
             // A committer of version 0.3.0 or earlier issues no set.
-            return merged.withInSyncSet(InSyncSet.NONE);
+            return merged.withInSyncSet(InSyncSet.createEmpty(getFence()));
         }
         return merged.withInSyncSet(merged.inSyncSet()
                 .limitFence(getFence())

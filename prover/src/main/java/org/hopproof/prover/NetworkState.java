@@ -86,6 +86,7 @@ final class NetworkState {
     private final StoreRequests storeRequests;
     private final CommitmentSearch search;
     private final InSyncTracker inSyncTracker;
+    private final FenceRaiser fenceRaiser;
     private final HistoryReader historyReader;
     private boolean isMoveRequested;
     private boolean hasQueuedRemoval;
@@ -104,7 +105,8 @@ final class NetworkState {
         planner = new CommitmentPlanner(prover);
         bundles = new NetworkBundles(prover);
         trees = new NetworkTrees(prover);
-        inSyncTracker = new InSyncTracker(prover, formerHosts);
+        fenceRaiser = new FenceRaiser(prover);
+        inSyncTracker = new InSyncTracker(prover, formerHosts, fenceRaiser);
         requests = new RequestQueue(prover, inSyncTracker);
         storeRequests = new StoreRequests(prover);
         search = new CommitmentSearch(prover);
@@ -190,10 +192,13 @@ final class NetworkState {
         isPendingUnknownToCommitter |= sender.equals(logged.findCommitter())
                 && logged.hasPendingChange(local)
                 && !logged.hasPendingChange(copy);
-        return logged.mergeInSyncSet(
+        StoredNetwork merged = logged.mergeInSyncSet(
                 logged.mergeCopy(local, copy, isCommitter(logged, round), trees.hasRoot(logged.getRoot())),
                 copy,
                 sender);
+        return local.customerEdits().includes(merged.customerEdits())
+                ? merged
+                : merged.withInSyncSet(merged.inSyncSet().withRestored(false));
     }
 
     private void promoteChanges(LoggedNetwork logged, Round round) {
@@ -375,13 +380,17 @@ final class NetworkState {
         boolean isAcknowledging = requests.resolveActive(logged, round, needsNewEpoch);
         boolean ordersCustomers = isCommitter && current != null && !isPending && inSyncTracker.isInSync();
         boolean hasPendingEdits = ordersCustomers && network.inSyncSet().hasPendingEdits();
-        boolean needsStartRaise = ordersCustomers && inSyncTracker.needsStartRaise(logged);
-        if (inSyncTracker.planFenceRaise(
-                logged, round, ordersCustomers, needsStartRaise || hasPendingEdits || requests.hasActiveEdits())) {
+        if (ordersCustomers) {
+            Step raise = fenceRaiser.selectStep(
+                    logged, round, hasPendingEdits || requests.hasActiveEdits(), inSyncTracker.getCopyStartNanos());
             isUnsaved |= !prover.getNetwork().inSyncSet().equals(network.inSyncSet());
-            return Step.RAISE_FENCE;
+            if (raise != Step.NONE) {
+                return raise;
+            }
+        } else {
+            fenceRaiser.cancelRaise();
         }
-        if (isAcknowledging || needsStartRaise) {
+        if (isAcknowledging) {
             return Step.WAIT;
         }
         if (hasPendingEdits) {
@@ -806,11 +815,11 @@ final class NetworkState {
     }
 
     List<Command> signFenceRaise(Round round) {
-        return inSyncTracker.signFenceRaise(getLogged(round));
+        return fenceRaiser.signRaise(getLogged(round));
     }
 
     void confirmFenceRaise() {
-        inSyncTracker.confirmFenceRaise();
+        fenceRaiser.confirmRaise();
     }
 
     private LoggedNetwork getLogged(Round round) {

@@ -10,7 +10,6 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.hopproof.log.directory.HostRecord;
 import org.hopproof.net.Fingerprint;
-import org.hopproof.net.KnownIssue;
 import org.hopproof.prover.ProverFixture.TestHost;
 import org.hopproof.prover.replication.FormerHosts;
 import org.hopproof.prover.replication.RejoinFile;
@@ -55,8 +54,8 @@ class InSyncMembershipTest extends StandbyTestBase {
         try (NodeStore store = NodeStore.open(first.dataDirectory)) {
             Set<Fingerprint> hosts = Set.of(first.fingerprint, second.fingerprint, fixture.createHost().fingerprint);
             StoredNetwork network = store.loadNetwork(1);
-            store.saveNetworks(List.of(network.withInSyncSet(
-                    new InSyncSet(getLoggedFence(), hosts, network.inSyncSet().pendingEdits(), 0, 0))));
+            store.saveNetworks(List.of(network.withInSyncSet(InSyncSet.create(
+                    getLoggedFence(), hosts, Set.of(), network.inSyncSet().pendingEdits()))));
         }
         first.fenceAppender = commands -> CompletableFuture.failedFuture(new IOException("the fence must stay"));
         second.startAsync();
@@ -81,7 +80,6 @@ class InSyncMembershipTest extends StandbyTestBase {
     }
 
     @Test
-    @KnownIssue
     void standbyThatIsUpgradedInAPartitionNoticesItsExclusion() throws IOException {
         setPartitioned(true);
         eraseSetOfStandby();
@@ -92,7 +90,6 @@ class InSyncMembershipTest extends StandbyTestBase {
     }
 
     @Test
-    @KnownIssue
     void standbyThatJoinedWithoutItsCommitterGoesOnAlone() throws IOException {
         List<HostRecord> partners = List.of(getRecord(first), getRecord(second));
         TestHost third = fixture.createHost();

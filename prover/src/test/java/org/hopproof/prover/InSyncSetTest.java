@@ -12,7 +12,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.hopproof.core.policy.Policy;
-import org.hopproof.net.KnownIssue;
 import org.hopproof.prover.ProverFixture.TestHost;
 import org.hopproof.prover.replication.FormerHosts;
 import org.hopproof.prover.store.Access;
@@ -296,7 +295,6 @@ class InSyncSetTest extends StandbyTestBase {
     }
 
     @Test
-    @KnownIssue
     void secondHostSurvivesACommitterThatCrashesWhileItExcludesTheThird() throws IOException {
         crashAfterExclusion(addStandby());
         second.mirror.syncNow().join();

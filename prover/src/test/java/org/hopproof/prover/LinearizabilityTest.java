@@ -85,7 +85,7 @@ class LinearizabilityTest extends StandbyTestBase {
                 // A fault excludes the standby, with or without a change.
                 assertThat(getLoggedFence() - startFence)
                         .as("the fence's increment in round %d", round)
-                        .isIn(0, round % 4 == 0 ? 0 : InSyncTracker.EXCLUSION_INCREMENT);
+                        .isIn(0, round % 4 == 0 ? 0 : FenceRaiser.EXCLUSION_INCREMENT);
             }
             setPartitioned(false);
             if (crashed != null) {

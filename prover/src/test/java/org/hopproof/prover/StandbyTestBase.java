@@ -180,7 +180,7 @@ abstract class StandbyTestBase extends ProverTestBase {
         CompletableFuture<Void> raise = new CompletableFuture<>();
         host.fenceAppender = commands -> {
             setPartitioned(true);
-            CompletableFuture<List<Outcome>> outcomes = commands.size() < InSyncTracker.EXCLUSION_INCREMENT
+            CompletableFuture<List<Outcome>> outcomes = commands.size() < FenceRaiser.EXCLUSION_INCREMENT
                     ? fixture.log.append(commands)
                     : CompletableFuture.failedFuture(new IOException("the host has stopped"));
             return outcomes.whenComplete((unused, failure) -> raise.complete(null));

@@ -66,6 +66,11 @@ public record CustomerEdits(Map<Integer, Long> versions) {
                 .orElse(0);
     }
 
+    /** Returns the committer's fence at the latest change, or 0. */
+    int getLatestFence() {
+        return (int) (getLatestTime() >>> FENCE_SHIFT);
+    }
+
     /**
      * Returns these edits with the change from the customers of {@code before} to those of {@code after}.
      *

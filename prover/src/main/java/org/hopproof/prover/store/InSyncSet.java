@@ -1,35 +1,77 @@
 package org.hopproof.prover.store;
 
+import static java.util.stream.Collectors.toUnmodifiableSet;
+
 import io.netty.buffer.ByteBuf;
-import java.util.HashSet;
+import java.util.Collection;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.hopproof.log.directory.Binary;
 import org.hopproof.net.Fingerprint;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The hosts that must confirm a change of customers before it is acknowledged. A host that holds a valid set which names
- * it therefore has every acknowledged change. Only the committer issues a set. Under one fence it can only grow; to
- * shrink it, the committer first invalidates it by raising the fence by more than {@link #MAX_FENCE_LAG}. Immutable.
+ * The hosts that must confirm a change of customers before it is acknowledged: all that the log binds, except the excluded
+ * ones. A host that holds a valid set which names it therefore has every acknowledged change. The committer issues a set
+ * for each fence. Under one fence it can only grow; to shrink it, the committer first invalidates it by raising the fence
+ * by more than {@link #MAX_FENCE_LAG}. Immutable.
  *
- * @param fence the log's fence when the set was issued
+ * @param fence the log's fence when the set was issued. If {@code hosts} is empty, the latest under which none was
  * @param hosts empty if the network has no standby, or if its committer runs version 0.3.0 or earlier
+ * @param excludedHosts the hosts that only the committer may add
  * @param pendingEdits a change that takes effect once all {@code hosts} have it. A set of a later fence voids it
  * @param minFence the oldest {@code fence} that was valid when this host last found itself out of sync. It keeps a
  *     takeover from hiding that. Hosts do not merge it
- * @param plannedFence the fence after the exclusion that this host is about to append, or 0. A committer that crashes
- *     before it saves the next set has it, and an old disk does not. Hosts do not merge it
+ * @param plan the exclusion that the committer is about to append. Only the hosts that it retains keep it
+ * @param isRestored whether the operator has restored this copy from a backup, and no host has shown it to be outdated.
+ *     Hosts do not merge it
  */
-public record InSyncSet(int fence, Set<Fingerprint> hosts, CustomerEdits pendingEdits, int minFence, int plannedFence) {
+public record InSyncSet(
+        int fence,
+        Set<Fingerprint> hosts,
+        Set<Fingerprint> excludedHosts,
+        CustomerEdits pendingEdits,
+        int minFence,
+        @Nullable Plan plan,
+        boolean isRestored) {
     /** A takeover raises the fence by 1 and a committer's start by 2, and neither invalidates the set. */
     public static final int MAX_FENCE_LAG = 2;
 
-    public static final InSyncSet NONE = new InSyncSet(0, Set.of(), CustomerEdits.NONE, 0, 0);
+    public static final InSyncSet NONE = createEmpty(0);
+
+    /** The guarantee that the set of {@code fence} excludes no other hosts than {@code excludedHosts}. */
+    public record Plan(int fence, Set<Fingerprint> excludedHosts) {
+        private static @Nullable Plan merge(@Nullable Plan first, @Nullable Plan second) {
+            if (first == null || second == null) {
+                return first == null ? second : first;
+            }
+            if (first.fence != second.fence) {
+                return first.fence > second.fence ? first : second;
+            }
+            return new Plan(
+                    first.fence,
+                    first.excludedHosts.stream()
+                            .filter(second.excludedHosts::contains)
+                            .collect(toUnmodifiableSet()));
+        }
+    }
+
+    /** Returns the record that no committer has issued a set up to {@code fence}. */
+    public static InSyncSet createEmpty(int fence) {
+        return create(fence, Set.of(), Set.of(), CustomerEdits.NONE);
+    }
+
+    public static InSyncSet create(
+            int fence, Set<Fingerprint> hosts, Set<Fingerprint> excludedHosts, CustomerEdits pendingEdits) {
+        return new InSyncSet(fence, Set.copyOf(hosts), Set.copyOf(excludedHosts), pendingEdits, 0, null, false);
+    }
 
     /** Returns whether {@code host}, which stores this set, has every change that was acknowledged up to {@code loggedFence}. */
     public boolean includesHost(Fingerprint host, int loggedFence, boolean isCommitter) {
-        return hosts.isEmpty()
-                || (hosts.contains(host) && fence >= minFence && (isCommitter || fence >= loggedFence - MAX_FENCE_LAG));
+        return (hosts.isEmpty() || hosts.contains(host))
+                && fence >= minFence
+                && (isCommitter || fence >= loggedFence - MAX_FENCE_LAG);
     }
 
     public boolean hasPendingEdits() {
@@ -37,11 +79,49 @@ public record InSyncSet(int fence, Set<Fingerprint> hosts, CustomerEdits pending
     }
 
     public InSyncSet withPendingEdits(CustomerEdits edits) {
-        return new InSyncSet(fence, hosts, edits, minFence, plannedFence);
+        return new InSyncSet(fence, hosts, excludedHosts, edits, minFence, plan, isRestored);
     }
 
-    public InSyncSet withPlannedFence(int newPlannedFence) {
-        return new InSyncSet(fence, hosts, pendingEdits, minFence, newPlannedFence);
+    public InSyncSet withPlan(@Nullable Plan newPlan) {
+        return new InSyncSet(fence, hosts, excludedHosts, pendingEdits, minFence, newPlan, isRestored);
+    }
+
+    public InSyncSet withRestored(boolean isFromBackup) {
+        return new InSyncSet(fence, hosts, excludedHosts, pendingEdits, minFence, plan, isFromBackup);
+    }
+
+    /** Returns this set as {@code restore} saves it. A host that was out of sync at its backup stays so. */
+    public InSyncSet markRestored() {
+        return withRestored(!hosts.isEmpty() && fence >= minFence);
+    }
+
+    /** Returns this set with those of {@code addedHosts} that it does not exclude. */
+    public InSyncSet addHosts(Collection<Fingerprint> addedHosts) {
+        Set<Fingerprint> newHosts = computeUnion(hosts, computeDifference(addedHosts, excludedHosts));
+        return new InSyncSet(fence, newHosts, excludedHosts, pendingEdits, minFence, plan, isRestored);
+    }
+
+    /**
+     * Returns the set that {@code host} may assume at {@code loggedFence}: the planned one if the log has reached exactly
+     * its fence, and this one otherwise.
+     */
+    public InSyncSet applyPlan(Fingerprint host, int loggedFence) {
+        if (plan == null) {
+            return this;
+        }
+        if (plan.excludedHosts().contains(host) || fence < minFence || !hosts.contains(host)) {
+            return withPlan(null);
+        }
+        return plan.fence() != loggedFence
+                ? this
+                : new InSyncSet(
+                        loggedFence,
+                        computeDifference(hosts, plan.excludedHosts()),
+                        plan.excludedHosts(),
+                        pendingEdits,
+                        minFence,
+                        null,
+                        isRestored);
     }
 
     /** Returns this set without its pending edits if {@code confirmedEdits} include them. */
@@ -52,7 +132,8 @@ public record InSyncSet(int fence, Set<Fingerprint> hosts, CustomerEdits pending
     public InSyncSet raiseMinFence(int newMinFence) {
         return hosts.isEmpty()
                 ? this
-                : new InSyncSet(fence, hosts, pendingEdits, Math.max(minFence, newMinFence), plannedFence);
+                : new InSyncSet(
+                        fence, hosts, excludedHosts, pendingEdits, Math.max(minFence, newMinFence), plan, isRestored);
     }
 
     /** Follows a forced recovery that has lowered the log's fence, so that later sets outrank this one. */
@@ -61,37 +142,71 @@ public record InSyncSet(int fence, Set<Fingerprint> hosts, CustomerEdits pending
             return this;
         }
         int newMinFence = Math.min(minFence, loggedFence);
-        return new InSyncSet(
-                Math.min(fence, fence < minFence ? newMinFence - 1 : loggedFence), hosts, pendingEdits, newMinFence, 0);
+        int newFence = Math.min(fence, fence < minFence ? newMinFence - 1 : loggedFence);
+        return new InSyncSet(newFence, hosts, excludedHosts, pendingEdits, newMinFence, null, isRestored);
     }
 
     /** Returns the set of the later fence, or the union if the fences are equal. */
     public InSyncSet merge(InSyncSet other) {
-        if (other.hosts.isEmpty() || (other.fence < fence && !hosts.isEmpty())) {
+        if (other.hosts.isEmpty() || other.fence < fence) {
             return this;
         }
         if (other.fence > fence || hosts.isEmpty()) {
-            return new InSyncSet(other.fence, other.hosts, other.pendingEdits, minFence, plannedFence);
+            return new InSyncSet(
+                    other.fence,
+                    other.hosts,
+                    other.excludedHosts,
+                    other.pendingEdits,
+                    minFence,
+                    other.plan,
+                    isRestored);
         }
-        Set<Fingerprint> union = new HashSet<>(hosts);
-        union.addAll(other.hosts);
-        return new InSyncSet(fence, Set.copyOf(union), pendingEdits.merge(other.pendingEdits), minFence, plannedFence);
+        Set<Fingerprint> newHosts = computeUnion(hosts, other.hosts);
+        return new InSyncSet(
+                fence,
+                newHosts,
+                computeDifference(computeUnion(excludedHosts, other.excludedHosts), newHosts),
+                pendingEdits.merge(other.pendingEdits),
+                minFence,
+                Plan.merge(plan, other.plan),
+                isRestored);
+    }
+
+    private static Set<Fingerprint> computeUnion(Set<Fingerprint> first, Set<Fingerprint> second) {
+        return Stream.concat(first.stream(), second.stream()).collect(toUnmodifiableSet());
+    }
+
+    private static Set<Fingerprint> computeDifference(Collection<Fingerprint> first, Set<Fingerprint> second) {
+        return first.stream().filter(host -> !second.contains(host)).collect(toUnmodifiableSet());
     }
 
     void writeTo(ByteBuf output) {
-        output.writeInt(fence);
-        Binary.writeList(output, List.copyOf(hosts), (host, target) -> target.writeBytes(host.toBytes()));
+        writeHosts(hosts, output.writeInt(fence));
+        writeHosts(excludedHosts, output);
         pendingEdits.writeTo(output);
-        output.writeInt(minFence);
-        output.writeInt(plannedFence);
+        Binary.writeOptional(
+                output.writeInt(minFence),
+                plan,
+                (value, target) -> writeHosts(value.excludedHosts(), target.writeInt(value.fence())));
+        output.writeBoolean(isRestored);
+    }
+
+    private static void writeHosts(Set<Fingerprint> fingerprints, ByteBuf output) {
+        Binary.writeList(output, List.copyOf(fingerprints), (host, target) -> target.writeBytes(host.toBytes()));
     }
 
     static InSyncSet readFrom(ByteBuf input) {
         return new InSyncSet(
                 input.readInt(),
-                Set.copyOf(Binary.readList(input, Binary::readFingerprint)),
+                readHosts(input),
+                readHosts(input),
                 CustomerEdits.readFrom(input),
                 input.readInt(),
-                input.readInt());
+                Binary.readOptional(input, source -> new Plan(source.readInt(), readHosts(source))),
+                input.readBoolean());
+    }
+
+    private static Set<Fingerprint> readHosts(ByteBuf input) {
+        return Set.copyOf(Binary.readList(input, Binary::readFingerprint));
     }
 }

@@ -326,7 +326,8 @@ public record StoredNetwork(
         boolean isInitiallySealing = !isLegacy && input.readBoolean();
         int flags = isLegacy ? 0 : input.readByte();
         LocalHistory history = LocalHistory.EMPTY;
-        InSyncSet inSyncSet = InSyncSet.NONE;
+        // Versions before 0.4.0 store no set, but record the fence of each change that they receive.
+        InSyncSet inSyncSet = InSyncSet.createEmpty(Math.max(pendingFence, edits.getLatestFence()));
         if ((flags & EXTENSION_FLAG) != 0) {
             secrets = secrets.readRequestIds(input);
             pending = pending == null ? null : pending.readRequestIds(input);
