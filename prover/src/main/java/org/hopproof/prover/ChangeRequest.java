@@ -31,6 +31,9 @@ sealed interface ChangeRequest {
     /** A standby's change. Its result is 0 if it conflicts with another. */
     record Forwarded(int asn, CustomerChange change, CompletableFuture<Integer> result) implements ChangeRequest {}
 
+    /** A standby's request to take over from {@code fence} without voiding a change. Its result is 0. */
+    record OfHandover(int asn, int fence, CompletableFuture<Integer> result) implements ChangeRequest {}
+
     record OfSecrets(int asn, UnaryOperator<NetworkSecrets> update, CompletableFuture<Integer> result)
             implements ChangeRequest {}
 }

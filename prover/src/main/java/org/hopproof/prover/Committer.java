@@ -340,15 +340,19 @@ final class Committer {
                 if (change.request() != null) {
                     change.request()
                             .result()
-                            .completeExceptionally(change.owner()
+                            .completeExceptionally(getOwner(change)
                                     .getProver()
                                     .createIndeterminate("the store did not confirm the write: " + e.getMessage()));
                 }
             }
             throw e;
         }
-        changes.forEach(change -> change.owner().applyChange(change, round));
-        return changes.stream().map(Change::owner).toList();
+        changes.forEach(change -> getOwner(change).applyChange(change, round));
+        return changes.stream().map(this::getOwner).toList();
+    }
+
+    private NetworkState getOwner(Change change) {
+        return networks.get(change.network().asn());
     }
 
     private void finishMoves(List<Task> tasks) throws IOException {

@@ -1,6 +1,10 @@
 package org.hopproof.prover;
 
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
@@ -37,9 +41,9 @@ final class CustomerSearch {
     private final Prover prover;
     private final FormerHosts formerHosts;
     private int fence = -1;
-    private List<CompletableFuture<Reply>> replies = List.of();
+    private Map<Fingerprint, CompletableFuture<Reply>> replies = Map.of();
     private boolean isRunning;
-    private boolean hasAllReplies;
+    private Set<Fingerprint> failedHosts = Set.of();
     private long endNanos;
     private Result result = Result.WAITING;
     private @Nullable LogView startView;
@@ -59,13 +63,16 @@ final class CustomerSearch {
         } else if (!isRunning && round.nowNanos() - endNanos >= RETRY_DELAY_NANOS) {
             startSearch(round);
         }
-        if (isRunning && replies.stream().allMatch(CompletableFuture::isDone)) {
+        if (isRunning && replies.values().stream().allMatch(CompletableFuture::isDone)) {
             isRunning = false;
             endNanos = round.nowNanos();
-            List<Reply> finished = replies.stream().map(CompletableFuture::join).toList();
-            hasAllReplies = !finished.contains(Reply.FAILED);
+            List<Reply> finished = replies.values().stream().map(CompletableFuture::join).toList();
+            failedHosts = replies.entrySet().stream()
+                    .filter(entry -> entry.getValue().join() == Reply.FAILED)
+                    .map(Map.Entry::getKey)
+                    .collect(Collectors.toSet());
             boolean isFound = finished.contains(Reply.IN_SYNC)
-                    || (finished.contains(Reply.WITHOUT_SET) && hasAllReplies && !hasRemovedHost());
+                    || (finished.contains(Reply.WITHOUT_SET) && failedHosts.isEmpty() && !hasRemovedHost());
             result = isFound ? Result.FOUND : Result.NOT_FOUND;
             foundView = result == Result.FOUND ? startView : foundView;
         }
@@ -82,7 +89,12 @@ final class CustomerSearch {
 
     /** Returns whether the latest finished search has merged the copy of every other host. */
     boolean hasAllReplies() {
-        return hasAllReplies;
+        return result != Result.WAITING && failedHosts.isEmpty();
+    }
+
+    /** Returns whether the latest finished search has merged the copy of the partner {@code host}. */
+    boolean hasReplyFrom(Fingerprint host) {
+        return result != Result.WAITING && !failedHosts.contains(host);
     }
 
     /** Returns the latest view before whose sync all acknowledged changes are merged, or null. */
@@ -95,15 +107,12 @@ final class CustomerSearch {
         StoredNetwork network = prover.getNetwork();
         isRunning = true;
         startView = round.view();
-        replies = Stream.concat(
-                        prover.getPartners().stream()
-                                .map(partner -> mergeReply(
-                                        partner.getHost().fingerprint(), partner.fetchCopy(network.asn()), round)),
-                        formerHosts.listHosts(network).stream()
-                                .map(host -> mergeReply(
-                                        host.fingerprint(), formerHosts.fetchCopy(host, network.asn()), round)))
-                .toList();
-        replies.forEach(reply -> reply.thenRun(round.wakeUp()));
+        Map<Fingerprint, CompletableFuture<StoredNetwork>> copies = new HashMap<>();
+        prover.getPartners().forEach(partner -> copies.put(partner.getHost().fingerprint(), partner.fetchCopy(network.asn())));
+        formerHosts.listHosts(network).forEach(host -> copies.put(host.fingerprint(), formerHosts.fetchCopy(host, network.asn())));
+        replies = copies.entrySet().stream()
+                .collect(Collectors.toMap(Map.Entry::getKey, entry -> mergeReply(entry.getKey(), entry.getValue(), round)));
+        replies.values().forEach(reply -> reply.thenRun(round.wakeUp()));
     }
 
     private CompletableFuture<Reply> mergeReply(

@@ -38,6 +38,7 @@ final class InSyncTracker {
     private final FenceRaiser fenceRaiser;
     private @Nullable Long outOfSyncNanos;
     private boolean hasSeenLog;
+    private long startNanos;
 
     /** The root of a commitment with a whole list of customers, which supersedes the changes that this host may lack. */
     private byte @Nullable [] replacementRoot;
@@ -80,6 +81,7 @@ final class InSyncTracker {
                 .dropConfirmed(network.customerEdits());
         if (!hasSeenLog) {
             hasSeenLog = true;
+            startNanos = round.nowNanos();
             // A committer saves the plan of each exclusion, so this one has an old disk, or a copy from an excluded
             // host.
             if (isCommitter && !isMoveRequested && logged.getFence() - set.fence() >= FenceRaiser.EXCLUSION_INCREMENT) {
@@ -150,13 +152,11 @@ final class InSyncTracker {
         if (isMoveRequested) {
             return pollMoveSearch(logged, round) == Result.FOUND;
         }
-        Result result = search.pollResult(logged, round);
-        // As on a network's only host, a restore stands for the operator's statement that no change followed the
-        // backup.
-        return result == Result.FOUND
-                || (result == Result.NOT_FOUND
-                        && set.isRestored()
-                        && set.hosts().contains(round.host()));
+        // As on a network's only host, a restore stands for the operator's statement that no change followed the backup.
+        return search.pollResult(logged, round) == Result.FOUND
+                || (set.isRestored()
+                        && set.hosts().contains(round.host())
+                        && !prover.isWaitingForMerges(round.nowNanos() - startNanos));
     }
 
     /** Merges the copies of the hosts that a move stops, and returns whether this host has their changes. */
@@ -200,10 +200,14 @@ final class InSyncTracker {
         // A standby that only its committer's calls fail to reach stays current by fetching.
         boolean isSearching = (isCommitter || elapsedNanos >= FETCH_DELAY_NANOS)
                 && search.pollResult(logged, round) == Result.WAITING;
-        Partner committer = prover.findCommitterPartner();
+        InSyncSet set = prover.getNetwork().inSyncSet();
+        // Any host that is in sync adds a new one, but only the committer an excluded one.
+        boolean isNew = !set.hosts().isEmpty() && !set.hosts().contains(round.host()) && !set.excludedHosts().contains(round.host());
         boolean isAwaited = isCommitter
-                ? isSearching
-                : committer != null && !committer.isDown() && committer.isAwaited(elapsedNanos);
+                ? isSearching || (set.isRestored() && prover.isWaitingForMerges(round.nowNanos() - startNanos))
+                : prover.getPartners().stream()
+                        .filter(partner -> isNew || partner.equals(prover.findCommitterPartner()))
+                        .anyMatch(partner -> !partner.isDown() && partner.isAwaited(elapsedNanos));
         LogView lastView = Stream.of(
                         prover.getInSyncStatus().lastView(),
                         logged.listStandbys().contains(round.host()) ? search.getFoundView() : null)
@@ -256,7 +260,9 @@ final class InSyncTracker {
         Partner committer = prover.findCommitterPartner();
         return !isInSync()
                 && committer != null
-                && (!committer.isUp() || search.pollResult(logged, round) == Result.WAITING);
+                && (!committer.isUp()
+                        || search.pollResult(logged, round) == Result.WAITING
+                        || !search.hasReplyFrom(committer.getHost().fingerprint()));
     }
 
     /**

@@ -1,24 +1,13 @@
 package org.hopproof.prover;
 
-import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
-import java.util.Optional;
-import java.util.stream.IntStream;
-import org.hopproof.core.BadInputException;
-import org.hopproof.core.path.Asn;
-import org.hopproof.core.policy.Policy;
 import org.hopproof.log.directory.Command;
 import org.hopproof.log.directory.NetworkKeys;
 import org.hopproof.net.Fingerprint;
-import org.hopproof.prover.CommitmentPlanner.Plan;
 import org.hopproof.prover.ProverStatus.State;
-import org.hopproof.prover.budget.BudgetSettings;
-import org.hopproof.prover.budget.BudgetState;
-import org.hopproof.prover.replication.CustomerChange;
 import org.hopproof.prover.replication.FormerHosts;
 import org.hopproof.prover.replication.Partner;
-import org.hopproof.prover.store.CommitmentMetadata;
 import org.hopproof.prover.store.CustomerEdits;
 import org.hopproof.prover.store.NetworkSecrets;
 import org.hopproof.prover.store.SecretsRequest;
@@ -69,7 +58,6 @@ final class NetworkState {
 
     /** A change that is not on disk yet. {@code tree} is null if the epoch stays. */
     record Change(
-            NetworkState owner,
             StoredNetwork network,
             int epoch,
             @Nullable CommittedPolicy tree,
@@ -87,6 +75,8 @@ final class NetworkState {
     private final CommitmentSearch search;
     private final InSyncTracker inSyncTracker;
     private final FenceRaiser fenceRaiser;
+    private final Handover handover;
+    private final ChangePreparer preparer;
     private final HistoryReader historyReader;
     private boolean isMoveRequested;
     private boolean hasQueuedRemoval;
@@ -110,6 +100,9 @@ final class NetworkState {
         requests = new RequestQueue(prover, inSyncTracker);
         storeRequests = new StoreRequests(prover);
         search = new CommitmentSearch(prover);
+        handover = new Handover(prover);
+        preparer = new ChangePreparer(
+                prover, planner, trees, requests, lateAppend, storeRequests, search, inSyncTracker, handover);
     }
 
     Prover getProver() {
@@ -223,7 +216,7 @@ final class NetworkState {
         }
     }
 
-    private static boolean isCommitter(LoggedNetwork logged, Round round) {
+    static boolean isCommitter(LoggedNetwork logged, Round round) {
         return round.host().equals(logged.findCommitter());
     }
 
@@ -284,6 +277,12 @@ final class NetworkState {
         Step step = selectStep(logged, round, keys);
         // The store must record that this host is out of sync before the log makes it the committer.
         boolean isPremature = step == Step.TAKE_OVER && isUnsaved && !inSyncTracker.isInSync();
+        // A committer that is being removed, or has let a change or a repair time out, is not asked.
+        isPremature |= step == Step.TAKE_OVER
+                && !hasQueuedRemoval
+                && pendingSinceNanos == null
+                && repairSinceNanos == null
+                && !handover.pollGrant(logged, round);
         return isPremature || (step == Step.NONE && inSyncTracker.needsPolling()) ? Step.WAIT : step;
     }
 
@@ -327,10 +326,12 @@ final class NetworkState {
     private Step selectMove(LoggedNetwork logged, Round round) {
         CustomerSearch.Result result = inSyncTracker.pollMoveSearch(logged, round);
         boolean isSearching = result == CustomerSearch.Result.WAITING;
-        boolean isComplete = result == CustomerSearch.Result.FOUND && !lacksCommitment(logged);
+        boolean isComplete = result == CustomerSearch.Result.FOUND && !preparer.lacksCommitment(logged);
         if (!isSearching && !isComplete && !hasReplacementRequest(logged)) {
             stopAnswering(
-                    lacksCommitment(logged) ? ProverStatus.of(State.COMMITMENT_LOST, 0) : InSyncStatus.OUT_OF_SYNC);
+                    preparer.lacksCommitment(logged)
+                            ? ProverStatus.of(State.COMMITMENT_LOST, 0)
+                            : InSyncStatus.OUT_OF_SYNC);
             return Step.WAIT;
         }
         prover.publish(ProverStatus.of(State.STARTING, 0), null, List.of());
@@ -415,6 +416,9 @@ final class NetworkState {
             }
             return prover.isWaitingForCommitter(round.nowNanos() - repairSinceNanos) ? Step.WAIT : Step.TAKE_OVER;
         }
+        if (isCommitter && handover.isAwaitingTakeover(logged, round)) {
+            return Step.WAIT;
+        }
         if (needsNewEpoch) {
             return Step.COMMIT_POLICY;
         }
@@ -437,7 +441,7 @@ final class NetworkState {
             next.needsTakeover &= !isCommitter;
             if (next.needsTakeover && next.request instanceof ChangeRequest.OfSecrets) {
                 if (inSyncTracker.isCutOffFromCommitter()) {
-                    next.request.result().completeExceptionally(createOutOfSyncFailure());
+                    next.request.result().completeExceptionally(preparer.createOutOfSyncFailure());
                     return Step.WAIT;
                 }
                 if (inSyncTracker.isProbingCommitter(logged, round)) {
@@ -464,7 +468,7 @@ final class NetworkState {
         if (!logged.listRemovedStandbys(secrets).isEmpty()) {
             return Step.REMOVE_STANDBY;
         }
-        return isBundleRevoked || findLostRow(logged) != null ? Step.COMMIT_POLICY : Step.NONE;
+        return isBundleRevoked || preparer.findLostRow(logged) != null ? Step.COMMIT_POLICY : Step.NONE;
     }
 
     private Step selectQueuedStep(SecretsRequest.Kind kind, LoggedNetwork logged, Round round, NetworkKeys keys) {
@@ -486,18 +490,8 @@ final class NetworkState {
                 : Step.APPLY_QUEUED_REQUEST;
     }
 
-    private boolean lacksCommitment(LoggedNetwork logged) {
-        return logged.getRoot().length > 0 && !trees.hasRoot(logged.getRoot());
-    }
-
-    /** Returns the latest commitment if the log has lost it, in a forced recovery or to a late append. */
-    private @Nullable StoredCommitment findLostRow(LoggedNetwork logged) {
-        StoredCommitment replaced = lacksCommitment(logged) ? lateAppend.findReplacedRow(logged) : null;
-        return replaced != null ? replaced : logged.findLostRow(prover.getNetwork());
-    }
-
     private boolean isAwaitingCommitment(LoggedNetwork logged, Round round) {
-        return lacksCommitment(logged) && search.pollResult(logged, round) == CommitmentSearch.Result.WAITING;
+        return preparer.lacksCommitment(logged) && search.pollResult(logged, round) == CommitmentSearch.Result.WAITING;
     }
 
     /** Takes over a key rotation that an unreachable committer has left unfinished. */
@@ -543,242 +537,10 @@ final class NetworkState {
         return Step.NONE;
     }
 
-    /** Returns the change of {@code step}, or null if the step makes none or is complete without a write. */
+    /** See {@link ChangePreparer#prepareChange}. */
     @Nullable
     Change prepareChange(Step step, Round round) {
-        LoggedNetwork logged = getLogged(round);
-        NetworkSecrets secrets = prover.getNetwork().secrets();
-        return switch (step) {
-            case SERVE_REQUEST -> prepareRequest(logged, round);
-            case COMMIT_POLICY -> prepareTree(planRecommit(logged, round), round, null);
-            case CONFIRM_CUSTOMERS ->
-                prepareConfirmed(prover.getNetwork().inSyncSet().pendingEdits(), logged.getLastEpoch(), null);
-            case APPLY_QUEUED_REQUEST -> prepareSecrets(storeRequests.applyNext(logged), logged, null);
-            // The new sequence number keeps a former host of version 0.3.0 from binding itself again.
-            case DROP_HOSTS ->
-                prepareVersioned(
-                        secrets.withHosts(List.of())
-                                .withVersion(secrets.version().createMoveSuccessor(logged.getSequence())),
-                        logged,
-                        null);
-            case FINISH_ROTATION ->
-                prepareSecrets(secrets.withKeys(Objects.requireNonNull(secrets.nextKeys()), null), logged, null);
-            default -> null;
-        };
-    }
-
-    /** Plans the latest policy again, or the initial one if the network has no commitment. */
-    private Plan planRecommit(LoggedNetwork logged, Round round) {
-        StoredNetwork network = prover.getNetwork();
-        int leafCount = round.directory().getSize();
-        StoredCommitment row = Optional.ofNullable(findLostRow(logged))
-                .or(() -> Optional.ofNullable(logged.findCurrentRow(network)))
-                .orElseGet(() -> network.createInitialRow(leafCount));
-        return planner.planRecommit(row, logged.getLastEpoch() + 1, leafCount, round);
-    }
-
-    private @Nullable Change prepareRequest(LoggedNetwork logged, Round round) {
-        RequestQueue.Waiting next = requests.peek();
-        if (next == null) {
-            return null;
-        }
-        ChangeRequest request = next.request;
-        try {
-            StoredNetwork network = prover.getNetwork();
-            if (request instanceof ChangeRequest.OfPolicy change) {
-                return preparePolicy(change, next, logged, round);
-            }
-            if (request instanceof ChangeRequest.Forwarded forwarded) {
-                return prepareForwarded(forwarded, logged, round);
-            }
-            if (request instanceof ChangeRequest.OfMetadata change) {
-                Policy policy = prover.getPolicy();
-                checkInSync();
-                CommitmentMetadata metadata = change.update().apply(planner.inheritMetadata(logged));
-                next.needsTakeover = !isCommitter(logged, round);
-                return next.needsTakeover
-                        ? null
-                        : prepareTree(planner.planChange(metadata, policy, logged, round), round, request);
-            }
-            NetworkSecrets updated =
-                    ((ChangeRequest.OfSecrets) request).update().apply(network.secrets());
-            if (network.secrets().differsOnlyInReset(updated)) {
-                return new Change(
-                        this,
-                        network.withSecrets(updated, network.pendingSecrets()),
-                        logged.getLastEpoch(),
-                        null,
-                        request);
-            }
-            if (revokesBundle(updated) && !mayReplaceCommitment(next, logged, round)) {
-                return null;
-            }
-            next.needsTakeover = !isCommitter(logged, round);
-            return next.needsTakeover ? null : prepareSecrets(updated, logged, request);
-        } catch (RuntimeException e) {
-            request.result().completeExceptionally(e);
-            return null;
-        }
-    }
-
-    /** Returns whether {@code updated} may end access that the bundle of the current commitment gives. */
-    private boolean revokesBundle(NetworkSecrets updated) {
-        BudgetState current = BudgetState.decode(prover.getNetwork().budgetState());
-        BudgetState next = BudgetState.decode(updated.budgetState());
-        BudgetSettings configured = prover.getBudget().getConfiguredSettings();
-        return !Arrays.equals(current.getTokenKey(), next.getTokenKey())
-                || (next.hasDisclosureLimit(configured) && !current.hasDisclosureLimit(configured));
-    }
-
-    /**
-     * Returns whether this host has the log's commitment, or no host has it. Returns false while that is not known, and
-     * raises {@link ProverUnavailableException} if a host that may have it is unreachable.
-     */
-    private boolean mayReplaceCommitment(RequestQueue.Waiting next, LoggedNetwork logged, Round round) {
-        next.needsSearch = lacksCommitment(logged);
-        if (!next.needsSearch) {
-            return true;
-        }
-        CommitmentSearch.Result result = search.pollResult(logged, round);
-        if (result == CommitmentSearch.Result.UNREACHABLE) {
-            throw prover.createFailure("this host is behind the log, and a host that may have the current commitment is"
-                    + " unreachable. Nothing has changed; send the change to that host, or bring it back. If its disk is"
-                    + " lost, remove it with 'hopproof standby remove' and try again");
-        }
-        return result == CommitmentSearch.Result.LOST;
-    }
-
-    /**
-     * The committer orders every change, also one that repeats the policy. A standby has it order one that keeps the
-     * epoch, so that the log shows nothing.
-     */
-    private @Nullable Change preparePolicy(
-            ChangeRequest.OfPolicy request, RequestQueue.Waiting next, LoggedNetwork logged, Round round) {
-        CustomerChange forwarded = next.attempt.takeForwardedChange();
-        if (forwarded != null) {
-            return prepareConfirmed(forwarded.edits(), forwarded.epoch(), request);
-        }
-        Policy policy = request.policy().get();
-        if (policy.asn() != prover.getAsn()) {
-            throw new BadInputException(
-                    "the policy is for " + Asn.format(policy.asn()) + ", not " + Asn.format(prover.getAsn()));
-        }
-        if (!mayReplaceCommitment(next, logged, round)) {
-            return null;
-        }
-        StoredNetwork network = prover.getNetwork();
-        CommittedPolicy current = trees.getCurrent();
-        CustomerEdits base = network.customerEdits();
-        Policy before = base.applyTo(current == null ? policy : current.policy());
-        int[] namedCustomers = request.namedCustomers();
-        boolean keepsLists = current != null && current.policy().hasSameCommittedLists(policy);
-        boolean isRepeat =
-                keepsLists && before.equals(policy) && (namedCustomers == null || namedCustomers.length == 0);
-        // A host that is out of sync can only replace all lists, which commits an epoch whether or not they differ.
-        if (namedCustomers != null || (keepsLists && !isRepeat && !isCommitter(logged, round))) {
-            checkInSync();
-        }
-        boolean needsEpoch = !inSyncTracker.isInSync() || (isRepeat && lateAppend.isPossible(logged, round));
-        int fence = logged.getFence();
-        int epoch = logged.getLastEpoch() + (keepsLists && !needsEpoch ? 0 : 1);
-        CustomerEdits edits = namedCustomers == null
-                ? base.recordReplacement(before, policy, network.isUpgraded(), fence, epoch)
-                : base.recordChange(before, policy, IntStream.of(namedCustomers), fence, epoch);
-        if (!keepsLists || needsEpoch) {
-            next.needsTakeover = !isCommitter(logged, round);
-            if (next.needsTakeover) {
-                return null;
-            }
-            // A derived seed lets a copy open the epoch exactly if it has these customers.
-            Plan plan = keepsLists
-                    ? planner.planRecommit(
-                            Objects.requireNonNull(logged.findCurrentRow(network))
-                                    .withCustomerEdits(edits),
-                            epoch,
-                            round.directory().getSize(),
-                            round)
-                    : planner.planChange(
-                            planner.inheritMetadata(logged).withCustomerEdits(edits), policy, logged, round);
-            Change change = prepareTree(plan, round, request);
-            if (!inSyncTracker.isInSync()) {
-                inSyncTracker.setReplacementRoot(
-                        Objects.requireNonNull(change.tree()).toStored().root());
-            }
-            return change;
-        }
-        CustomerChange change = new CustomerChange(policy.asn(), fence, epoch, base.getLatestTime(), edits);
-        if (isCommitter(logged, round)) {
-            return prepareCustomers(change, request);
-        }
-        next.needsTakeover = !next.attempt.forwardChange(change, isRepeat, round);
-        return null;
-    }
-
-    private void checkInSync() {
-        if (!inSyncTracker.isInSync()) {
-            throw createOutOfSyncFailure();
-        }
-    }
-
-    private ProverUnavailableException createOutOfSyncFailure() {
-        return prover.createFailure("this host may lack a change of customers, and a host that would have it is"
-                + " unreachable. Nothing has changed; try again, or send the change to that host. If it is lost, remove"
-                + " it with 'hopproof standby remove', and run 'hopproof policy set' with all three lists");
-    }
-
-    private @Nullable Change prepareForwarded(ChangeRequest.Forwarded request, LoggedNetwork logged, Round round) {
-        checkInSync();
-        CustomerChange change = request.change();
-        if (isCommitter(logged, round)
-                && change.fence() == logged.getFence()
-                && change.epoch() == prover.getCurrent().getEpoch()
-                && change.baseTime() >= prover.getNetwork().customerEdits().getLatestTime()) {
-            return prepareCustomers(change, request);
-        }
-        prover.copyToPartners();
-        request.result().complete(0);
-        return null;
-    }
-
-    private Change prepareCustomers(CustomerChange change, ChangeRequest request) {
-        if (!prover.hasPartners()) {
-            return prepareConfirmed(change.edits(), change.epoch(), request);
-        }
-        StoredNetwork network = prover.getNetwork();
-        return new Change(
-                this,
-                network.withInSyncSet(network.inSyncSet().withPendingEdits(change.edits())),
-                change.epoch(),
-                null,
-                request);
-    }
-
-    private Change prepareConfirmed(CustomerEdits edits, int epoch, @Nullable ChangeRequest request) {
-        StoredNetwork network = prover.getNetwork();
-        CustomerEdits merged = network.customerEdits().merge(edits);
-        return new Change(
-                this,
-                network.withCustomerEdits(merged)
-                        .withInSyncSet(network.inSyncSet().dropConfirmed(merged)),
-                epoch,
-                null,
-                request);
-    }
-
-    private Change prepareTree(Plan plan, Round round, @Nullable ChangeRequest request) {
-        StoredNetwork network = prover.getNetwork();
-        LoggedNetwork logged = getLogged(round);
-        CommittedPolicy tree = trees.buildTree(plan, round, Objects.requireNonNull(logged.findKeys(network)));
-        return new Change(this, logged.replacePending(network, tree.toStored(), null), tree.getEpoch(), tree, request);
-    }
-
-    private Change prepareSecrets(NetworkSecrets secrets, LoggedNetwork logged, @Nullable ChangeRequest request) {
-        return prepareVersioned(secrets.withVersion(storeRequests.createVersion(secrets, logged)), logged, request);
-    }
-
-    private Change prepareVersioned(NetworkSecrets secrets, LoggedNetwork logged, @Nullable ChangeRequest request) {
-        return new Change(
-                this, logged.replacePending(prover.getNetwork(), null, secrets), logged.getLastEpoch(), null, request);
+        return preparer.prepareChange(step, getLogged(round), round);
     }
 
     /** Applies a change that is now on disk. A new tree is answerable before its root is appended. */
@@ -811,7 +573,10 @@ final class NetworkState {
         NetworkKeys keys = logged.findKeys(network);
         return new NetworkCommands(
                         logged, network, Objects.requireNonNull(keys != null ? keys : logged.findRetiredKeys(network)))
-                .signStep(step, round.host(), pending != null && revokesBundle(pending) && lacksCommitment(logged));
+                .signStep(
+                        step,
+                        round.host(),
+                        pending != null && preparer.revokesBundle(pending) && preparer.lacksCommitment(logged));
     }
 
     List<Command> signFenceRaise(Round round) {

@@ -340,6 +340,10 @@ public final class Prover {
                 .thenApply(epoch -> epoch > 0);
     }
 
+    CompletableFuture<?> grantHandover(int fence) {
+        return submitChange(result -> new ChangeRequest.OfHandover(asn, fence, result));
+    }
+
     /** Returns null if this host is the committer, or the secrets no longer list the committer. */
     @Nullable
     Partner findCommitterPartner() {

@@ -483,6 +483,11 @@ public final class ProverGroup implements QuestionHandler, Closeable {
         }
 
         @Override
+        public CompletableFuture<?> grantHandover(int asn, int fence) {
+            return proverByAsn.get(asn).grantHandover(fence);
+        }
+
+        @Override
         public void handleProgress() {
             catchUp.advance();
             wakeups.release();

@@ -68,6 +68,83 @@ class CustomerFaultTest extends StandbyTestBase {
         failCommitterStarts();
         blockAtExcludedStandby();
         revertCommitterDiskAfterExclusion();
+        interruptExclusion();
+        upgradeStandbyInPartition();
+        restoreCommitterAfterExclusion();
+        submitConcurrentChanges();
+    }
+
+    private TestHost selectStandby() {
+        return hosts.get((hosts.indexOf(findCommitter()) + 1 + random.nextInt(2)) % hosts.size());
+    }
+
+    /** The standby that the exclusion retains must go on, unless the restarted committer then excludes it. */
+    private void interruptExclusion() throws Exception {
+        TestHost committer = findCommitter();
+        TestHost excluded = selectStandby();
+        TestHost retained = hosts.stream()
+                .filter(host -> host != committer && host != excluded)
+                .findFirst()
+                .orElseThrow();
+        crashAtExclusion(committer, excluded, random.nextBoolean());
+        checkDecidingHosts();
+        waitUntil(() -> findDecidingPolicy(retained) != null);
+        isolateHost(retained);
+        setPartitioned(random.nextBoolean());
+        committer.start();
+        changeCustomer(committer, nextAsn++, true, -1);
+        checkDecidingHosts();
+        repairAll();
+    }
+
+    private void upgradeStandbyInPartition() throws Exception {
+        TestHost standby = selectStandby();
+        isolateHost(standby);
+        downgradeStore(standby);
+        changeCustomer(findCommitter(), nextAsn++, true, -1);
+        standby.start();
+        checkDecidingHosts();
+        repairAll();
+    }
+
+    private void restoreCommitterAfterExclusion() throws Exception {
+        TestHost committer = findCommitter();
+        Path backup = copyDisk(committer);
+        repairAll();
+        setPartitioned(true);
+        waitUntilExcluded(selectStandby());
+        committer.stop();
+        setPartitioned(random.nextBoolean());
+        restoreBackup(committer, backup);
+        waitUntil(() -> findDecidingPolicy(committer) != null);
+        checkDecidingHosts();
+        repairAll();
+    }
+
+    /** Changes of all kinds compete for the takeover, and one host may stop among them. */
+    private void submitConcurrentChanges() throws Exception {
+        Map<Integer, CompletableFuture<?>> additions = new HashMap<>();
+        List<CompletableFuture<?>> results = new ArrayList<>();
+        for (int index = 0; index < 9; index++) {
+            int kind = random.nextInt(3);
+            int asn = nextAsn++;
+            results.add(submitChange(selectHost(), kind, asn));
+            if (kind == 2) {
+                additions.put(asn, results.get(index));
+            }
+        }
+        if (random.nextBoolean()) {
+            Thread.sleep(random.nextInt(100));
+            selectHost().stop();
+        }
+        results.forEach(result -> result.handle((value, failure) -> null).join());
+        additions.forEach((asn, result) -> {
+            if (!result.isCompletedExceptionally()) {
+                resolved.put(asn, true);
+            }
+        });
+        checkDecidingHosts();
+        repairAll();
     }
 
     private void failCommitterStarts() throws IOException {
@@ -82,7 +159,7 @@ class CustomerFaultTest extends StandbyTestBase {
     }
 
     private void blockAtExcludedStandby() throws Exception {
-        TestHost standby = hosts.get((hosts.indexOf(findCommitter()) + 1 + random.nextInt(2)) % hosts.size());
+        TestHost standby = selectStandby();
         isolateHost(standby);
         waitUntilExcluded(standby);
         runChange(standby, -1, () -> standby.getProver(1).getBudget().setBlocked(nextAsn++, true));

@@ -3,12 +3,16 @@ package org.hopproof.prover;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.hopproof.net.Polling.waitUntil;
+import static org.hopproof.prover.ProverFixture.asns;
+import static org.hopproof.prover.ProverFixture.withProviders;
 
 import java.io.IOException;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import org.hopproof.log.directory.Commands;
 import org.hopproof.log.directory.HostRecord;
+import org.hopproof.log.directory.NetworkKeys;
 import org.hopproof.net.Fingerprint;
 import org.hopproof.prover.ProverFixture.TestHost;
 import org.hopproof.prover.replication.FormerHosts;
@@ -87,6 +91,71 @@ class InSyncMembershipTest extends StandbyTestBase {
         second.start();
 
         assertThat(second.getProver(1).getInSyncStatus().isInSync()).isFalse();
+    }
+
+    @Test
+    void takeoverDoesNotHideThatAnUpgradedStandbyWasExcluded() throws IOException {
+        setPartitioned(true);
+        downgradeStore(second);
+        addCustomer(first, 5).join();
+        first.stop();
+        second.start();
+        submitRequest(second, SecretsRequest.removeHost(first.fingerprint));
+
+        assertThat(findDecidingPolicy(second)).isNull();
+    }
+
+    @Test
+    void standbyThatIsUpgradedAfterManyTakeoversGoesOnWithoutItsCommitter() throws IOException {
+        for (int step = 0; step < 6; step++) {
+            (step % 2 == 0 ? second : first)
+                    .getProver(1)
+                    .setPolicy(withProviders(1, 10 + step))
+                    .join();
+        }
+        first.stop();
+        downgradeStore(second);
+        second.start();
+
+        assertThat(findDecidingPolicy(second)).isEqualTo(withProviders(1, 15));
+    }
+
+    @Test
+    void standbyDoesNotAddAnExcludedHostThatRejoinsWithAnEmptyDisk() throws IOException {
+        TestHost third = addStandby();
+        third.stop();
+        addCustomer(first, 5).join();
+        // The other hosts cannot tell this from a partition, in which the committer needs no copy on the third host.
+        first.stop();
+        restartOn(third, null);
+        third.group.getReadBarrier().awaitCurrent(third.getProver(1)).join();
+
+        assertThat(third.getProver(1).getNetwork().inSyncSet().excludedHosts()).containsExactly(third.fingerprint);
+        assertThat(getLogged().isInSync(third.getProver(1).getNetwork(), third.fingerprint))
+                .isFalse();
+    }
+
+    /** The binding follows the evaluation of the change, and the committer's view does not show it. */
+    @Test
+    void changeWaitsForAHostThatIsBoundWhileItIsCopied() throws IOException {
+        TestHost third = fixture.createHost();
+        configureReplication(third);
+        submitRequest(first, SecretsRequest.addHosts(List.of(getRecord(first), getRecord(second), getRecord(third))));
+        int fence = getLoggedFence();
+        NetworkKeys keys = fixture.networks.get(1).keys();
+        first.getProver(1)
+                .updatePolicy(
+                        policy -> {
+                            fixture.log
+                                    .appendAll(List.of(Commands.addHost(
+                                            fixture.log.getDirectory(), 1, keys, third.fingerprint, null)))
+                                    .join();
+                            return withCustomers(5);
+                        },
+                        asns(5))
+                .join();
+
+        assertThat(getLoggedFence()).isGreaterThanOrEqualTo(fence + FenceRaiser.EXCLUSION_INCREMENT);
     }
 
     @Test

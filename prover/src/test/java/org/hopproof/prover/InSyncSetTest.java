@@ -273,17 +273,7 @@ class InSyncSetTest extends StandbyTestBase {
     /** Stops the committer once the log has its exclusion of {@code excluded}, and before it saves or copies the next set. */
     private void crashAfterExclusion(TestHost excluded) throws IOException {
         addCustomer(first, 5).join();
-        int fence = getLoggedFence();
-        first.fenceAppender = commands -> {
-            first.syncFailure = new IOException("the log is unreachable");
-            setPartitioned(true);
-            return fixture.log.append(commands);
-        };
-        isolateHost(excluded);
-        waitUntil(() -> getLoggedFence() > fence);
-        first.stop();
-        first.syncFailure = null;
-        first.fenceAppender = fixture.log::append;
+        crashAtExclusion(first, excluded, true);
     }
 
     @Test
@@ -301,6 +291,57 @@ class InSyncSetTest extends StandbyTestBase {
         fixture.advanceClock(FRESHNESS_LIMIT);
 
         assertThat(findDecidingPolicy(second)).isEqualTo(withCustomers(5));
+    }
+
+    @Test
+    void standbyThatAnInterruptedExclusionRetainsTakesOverAndReadmitsTheThird() throws IOException {
+        TestHost third = addStandby();
+        crashAfterExclusion(third);
+        fixture.advanceClock(FRESHNESS_LIMIT);
+        assertRefusesRoutes(third);
+
+        submitChange(second, 1, 7).join();
+        isolateHost(null);
+        setPartitioned(false);
+        waitUntil(() -> new Policy(1, asns(2), asns(7), asns(5)).equals(findDecidingPolicy(third)));
+    }
+
+    /** The second host holds the plan to exclude the third, which the committer's old disk lacks. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void restartedCommitterExcludesAStandbyThatHoldsAnEarlierPlan(boolean isThirdReachable) throws IOException {
+        TestHost third = addStandby();
+        int fence = getLoggedFence();
+        first.stop();
+        first.start();
+        waitUntil(() -> first.getProver(1).getNetwork().inSyncSet().fence() > fence);
+        addCustomer(first, 4).join();
+        byte[] oldStore = first.readStoreFile();
+        crashAtExclusion(first, third, false);
+        isolateHost(second);
+        setPartitioned(!isThirdReachable);
+        first.restartFrom(oldStore);
+        addCustomer(first, 5).join();
+        fixture.advanceClock(FRESHNESS_LIMIT);
+
+        assertThat(getLogged().isInSync(second.getProver(1).getNetwork(), second.fingerprint))
+                .isFalse();
+    }
+
+    @Test
+    void committerExcludesAStandbyThatHoldsItsPlanToExcludeTheOther() throws IOException {
+        TestHost third = addStandby();
+        first.fenceAppender = commands -> CompletableFuture.failedFuture(new IOException("no leader"));
+        isolateHost(third);
+        waitUntil(() -> second.getProver(1).getNetwork().inSyncSet().plan() != null);
+        isolateHost(second);
+        waitUntil(() -> first.getProver(1).getPartners().stream()
+                .allMatch(partner -> partner.isDown() == partner.getHost().equals(getRecord(second))));
+        first.fenceAppender = fixture.log::append;
+        addCustomer(first, 5).join();
+
+        assertThat(getLogged().isInSync(second.getProver(1).getNetwork(), second.fingerprint))
+                .isFalse();
     }
 
     @Test

@@ -82,10 +82,12 @@ class LinearizabilityTest extends StandbyTestBase {
                 assertThat(List.of(fixture.getLoggedEpoch(1), getLogged().findCommitter()))
                         .as("the epoch and the committer after round %d, which changes customers only", round)
                         .containsExactly(startEpoch, startCommitter);
-                // A fault excludes the standby, with or without a change.
+                // The committer excludes a standby that it loses, with or without a change.
+                boolean hasLostStandby =
+                        round % 4 >= 2 || (crashed != null && !crashed.fingerprint.equals(startCommitter));
                 assertThat(getLoggedFence() - startFence)
                         .as("the fence's increment in round %d", round)
-                        .isIn(0, round % 4 == 0 ? 0 : FenceRaiser.EXCLUSION_INCREMENT);
+                        .isIn(0, hasLostStandby ? FenceRaiser.EXCLUSION_INCREMENT : 0);
             }
             setPartitioned(false);
             if (crashed != null) {

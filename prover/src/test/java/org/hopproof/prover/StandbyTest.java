@@ -23,7 +23,6 @@ import org.hopproof.core.policy.Policy;
 import org.hopproof.log.directory.Directory;
 import org.hopproof.log.directory.NetworkKeys;
 import org.hopproof.net.Clock;
-import org.hopproof.net.KnownIssue;
 import org.hopproof.prover.ProverFixture.TestHost;
 import org.hopproof.prover.ProverStatus.State;
 import org.hopproof.prover.budget.BudgetGroup;
@@ -363,7 +362,6 @@ class StandbyTest extends StandbyTestBase {
     }
 
     @Test
-    @KnownIssue
     void acknowledgesSeveralOfABurstOfEditsAtThreeHosts() throws IOException {
         List<TestHost> hosts = List.of(first, second, addStandby());
         Random random = new Random(1);
@@ -383,6 +381,20 @@ class StandbyTest extends StandbyTestBase {
                 .distinct()
                 .toArray();
         assertThat(expected).hasSizeGreaterThan(5);
+    }
+
+    @Test
+    void acknowledgesEveryChangeOfABurstOfAllKindsAtThreeHosts() throws IOException {
+        List<TestHost> hosts = List.of(first, second, addStandby());
+        List<CompletableFuture<?>> results = new ArrayList<>();
+        for (int index = 0; index < 18; index++) {
+            results.add(submitChange(hosts.get(index % 3), index / 3 % 3, 100 + index));
+        }
+
+        results.forEach(CompletableFuture::join);
+        Policy expected =
+                new Policy(1, asns(2), asns(103, 104, 105, 112, 113, 114), asns(106, 107, 108, 115, 116, 117));
+        hosts.forEach(host -> waitUntilProves(host, expected));
     }
 
     @Test

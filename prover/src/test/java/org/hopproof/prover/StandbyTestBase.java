@@ -18,9 +18,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.hopproof.core.policy.Policy;
+import org.hopproof.log.directory.Binary;
 import org.hopproof.log.directory.Directory;
 import org.hopproof.log.directory.HostRecord;
 import org.hopproof.log.directory.Outcome;
@@ -37,6 +39,7 @@ import org.hopproof.prover.replication.Replicator;
 import org.hopproof.prover.replication.SharedSettings;
 import org.hopproof.prover.store.NodeStore;
 import org.hopproof.prover.store.SecretsRequest;
+import org.hopproof.prover.store.StoredNetwork;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
@@ -271,6 +274,74 @@ abstract class StandbyTestBase extends ProverTestBase {
                                 withCustomers(IntStream.concat(IntStream.of(policy.customers()), IntStream.of(customer))
                                         .toArray()),
                         asns(customer));
+    }
+
+    /** Blocks {@code asn} if {@code kind} is 0, adds it as a peer if that is 1, and otherwise as a customer. */
+    static CompletableFuture<?> submitChange(TestHost host, int kind, int asn) {
+        Prover prover = host.getProver(1);
+        if (kind == 0) {
+            return prover.getBudget().setBlocked(asn, true);
+        }
+        return prover.updatePolicy(
+                policy -> new Policy(
+                        1,
+                        policy.providers(),
+                        kind == 1 ? appendAsn(policy.peers(), asn) : policy.peers(),
+                        kind == 1 ? policy.customers() : appendAsn(policy.customers(), asn)),
+                kind == 1 ? NONE : asns(asn));
+    }
+
+    private static int[] appendAsn(int[] asns, int asn) {
+        return IntStream.concat(IntStream.of(asns), IntStream.of(asn)).toArray();
+    }
+
+    /** Changes the store of a stopped host. */
+    static void updateStore(TestHost host, UnaryOperator<StoredNetwork> update) throws IOException {
+        try (NodeStore store = NodeStore.open(host.dataDirectory)) {
+            store.saveNetworks(List.of(update.apply(store.loadNetwork(1))));
+        }
+    }
+
+    /** Stops {@code host}, and leaves in its store what version 0.3.0 would have saved. */
+    static void downgradeStore(TestHost host) throws IOException {
+        host.stop();
+        updateStore(
+                host,
+                network -> Binary.decode(
+                        Binary.encode(output -> network.writeTo(output, StoredNetwork.Format.RELEASE_0_3)),
+                        input -> StoredNetwork.readFrom(input, false)));
+    }
+
+    /** Restarts {@code host} on {@code disk} as after {@code hopproof restore}. */
+    static void restoreBackup(TestHost host, Path disk) throws IOException {
+        host.stop();
+        FileTrees.delete(host.dataDirectory);
+        FileTrees.copySecret(disk, host.dataDirectory);
+        updateStore(host, network -> network.withInSyncSet(network.inSyncSet().markRestored()));
+        host.start();
+    }
+
+    /**
+     * Cuts {@code excluded} off, and stops {@code committer} at the append of that exclusion, before it saves or copies the
+     * next set. All hosts stay partitioned.
+     */
+    void crashAtExclusion(TestHost committer, TestHost excluded, boolean isAppended) throws IOException {
+        CompletableFuture<Void> raise = new CompletableFuture<>();
+        committer.fenceAppender = commands -> {
+            if (commands.size() < FenceRaiser.EXCLUSION_INCREMENT) {
+                return fixture.log.append(commands);
+            }
+            committer.syncFailure = new IOException("the log is unreachable");
+            setPartitioned(true);
+            (isAppended ? fixture.log.append(commands) : CompletableFuture.completedFuture(null))
+                    .thenRun(() -> raise.complete(null));
+            return new CompletableFuture<>();
+        };
+        isolateHost(excluded);
+        waitUntil(raise::isDone);
+        committer.stop();
+        committer.syncFailure = null;
+        committer.fenceAppender = fixture.log::append;
     }
 
     /** Saves a list of customers on the first host, which loses the log and suffers {@code fault} just before the write. */

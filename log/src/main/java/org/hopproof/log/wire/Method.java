@@ -33,5 +33,7 @@ public enum Method {
     /** From a standby to its network's committer. A change of customers; the response is whether it was saved. */
     CHANGE_CUSTOMERS,
     /** Between the hosts of one network. Their shared settings; the response is empty. */
-    MERGE_SETTINGS
+    MERGE_SETTINGS,
+    /** From a standby that is about to take over. An ASN and its fence; the empty response follows the committer's earlier changes. */
+    REQUEST_HANDOVER
 }

@@ -73,6 +73,18 @@ final class Messages {
         }
     }
 
+    /** A {@code REQUEST_HANDOVER} request. {@code fence} is the one under which the receiver is the committer. */
+    record HandoverRequest(int asn, int fence) {
+        void writeTo(ByteBuf output) {
+            output.writeByte(FORMAT_VERSION).writeInt(asn).writeInt(fence);
+        }
+
+        static HandoverRequest readFrom(ByteBuf input) {
+            readVersion(input);
+            return new HandoverRequest(input.readInt(), input.readInt());
+        }
+    }
+
     static void writeNetworks(List<StoredNetwork> networks, ByteBuf output, Format format) {
         output.writeByte(format.ordinal() + 1);
         Binary.writeList(output, networks, (network, target) -> network.writeTo(target, format));

@@ -137,6 +137,11 @@ public final class Partner {
         return callLink(open -> open.forwardChange(change));
     }
 
+    /** Completes once the host has finished its earlier changes of {@code asn}. Needs {@link #hasCurrentFormat}. */
+    public CompletableFuture<?> requestHandover(int asn, int fence) {
+        return callLink(open -> open.requestHandover(asn, fence));
+    }
+
     /**
      * Completes with the host's copy of {@code asn}, and fails once a change would stop waiting for the host. A failed
      * call is repeated once, because the host may have closed the connection while this process was paused.

@@ -68,6 +68,13 @@ final class PartnerLink implements AutoCloseable {
         return client.call(Method.CHANGE_CUSTOMERS, Binary.encode(change::writeTo), ByteBuf::readBoolean);
     }
 
+    CompletableFuture<?> requestHandover(int asn, int fence) {
+        return client.call(
+                Method.REQUEST_HANDOVER,
+                Binary.encode(new Messages.HandoverRequest(asn, fence)::writeTo),
+                response -> true);
+    }
+
     /** Fails if the partner does not share {@code asn}. Version 0.2.0 ignores the request and sends all networks. */
     CompletableFuture<StoredNetwork> fetchCopy(int asn) {
         return fetchCopy(client, asn);

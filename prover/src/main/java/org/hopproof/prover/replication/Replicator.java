@@ -88,6 +88,9 @@ public final class Replicator implements AutoCloseable {
         /** Completes with true once {@code change} is on disk, or with false if it conflicts with another change. */
         CompletableFuture<Boolean> applyChange(CustomerChange change);
 
+        /** Completes once the earlier changes of {@code asn} are resolved. Later ones then wait for a takeover from {@code fence}. */
+        CompletableFuture<?> grantHandover(int asn, int fence);
+
         /** Called when a partner has confirmed a change, failed or recovered. */
         void handleProgress();
     }
@@ -288,6 +291,8 @@ public final class Replicator implements AutoCloseable {
                     CompletableFuture.completedFuture(client)
                             .thenComposeAsync(sender -> encodeSharedNetworks(sender, payload), thread);
                 case CHANGE_CUSTOMERS -> applyChange(client, Binary.decode(payload, CustomerChange::readFrom));
+                case REQUEST_HANDOVER ->
+                    grantHandover(client, Binary.decode(payload, Messages.HandoverRequest::readFrom));
                 case MERGE_SETTINGS -> CompletableFuture.supplyAsync(() -> mergeSettings(client, payload), thread);
                 default -> throw new RpcException(RpcException.Code.MALFORMED, method + " is not a method of a host");
             };
@@ -309,12 +314,21 @@ public final class Replicator implements AutoCloseable {
     }
 
     private CompletableFuture<byte[]> applyChange(Fingerprint client, CustomerChange change) throws RpcException {
-        Partner partner = table.findPartner(client);
-        if (partner == null || !partner.sharedAsns.contains(change.asn())) {
-            throw new RpcException(
-                    RpcException.Code.DENIED, "host " + client + " is not a host of " + Asn.format(change.asn()));
-        }
+        checkSharesNetwork(client, change.asn());
         return local.applyChange(change).thenApply(isSaved -> Binary.encode(output -> output.writeBoolean(isSaved)));
+    }
+
+    private CompletableFuture<byte[]> grantHandover(Fingerprint client, Messages.HandoverRequest request)
+            throws RpcException {
+        checkSharesNetwork(client, request.asn());
+        return local.grantHandover(request.asn(), request.fence()).thenApply(unused -> new byte[0]);
+    }
+
+    private void checkSharesNetwork(Fingerprint client, int asn) throws RpcException {
+        Partner partner = table.findPartner(client);
+        if (partner == null || !partner.sharedAsns.contains(asn)) {
+            throw new RpcException(RpcException.Code.DENIED, "host " + client + " is not a host of " + Asn.format(asn));
+        }
     }
 
     /**
