@@ -4,10 +4,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.stream.Collectors;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.Stream;
+import java.util.stream.Collectors;
 import org.hopproof.log.client.LogView;
 import org.hopproof.net.Fingerprint;
 import org.hopproof.prover.replication.FormerHosts;
@@ -66,7 +65,8 @@ final class CustomerSearch {
         if (isRunning && replies.values().stream().allMatch(CompletableFuture::isDone)) {
             isRunning = false;
             endNanos = round.nowNanos();
-            List<Reply> finished = replies.values().stream().map(CompletableFuture::join).toList();
+            List<Reply> finished =
+                    replies.values().stream().map(CompletableFuture::join).toList();
             failedHosts = replies.entrySet().stream()
                     .filter(entry -> entry.getValue().join() == Reply.FAILED)
                     .map(Map.Entry::getKey)
@@ -108,10 +108,14 @@ final class CustomerSearch {
         isRunning = true;
         startView = round.view();
         Map<Fingerprint, CompletableFuture<StoredNetwork>> copies = new HashMap<>();
-        prover.getPartners().forEach(partner -> copies.put(partner.getHost().fingerprint(), partner.fetchCopy(network.asn())));
-        formerHosts.listHosts(network).forEach(host -> copies.put(host.fingerprint(), formerHosts.fetchCopy(host, network.asn())));
+        prover.getPartners()
+                .forEach(partner -> copies.put(partner.getHost().fingerprint(), partner.fetchCopy(network.asn())));
+        formerHosts
+                .listHosts(network)
+                .forEach(host -> copies.put(host.fingerprint(), formerHosts.fetchCopy(host, network.asn())));
         replies = copies.entrySet().stream()
-                .collect(Collectors.toMap(Map.Entry::getKey, entry -> mergeReply(entry.getKey(), entry.getValue(), round)));
+                .collect(Collectors.toMap(
+                        Map.Entry::getKey, entry -> mergeReply(entry.getKey(), entry.getValue(), round)));
         replies.values().forEach(reply -> reply.thenRun(round.wakeUp()));
     }
 

@@ -152,7 +152,8 @@ final class InSyncTracker {
         if (isMoveRequested) {
             return pollMoveSearch(logged, round) == Result.FOUND;
         }
-        // As on a network's only host, a restore stands for the operator's statement that no change followed the backup.
+        // As on a network's only host, a restore stands for the operator's statement that no change followed the
+        // backup.
         return search.pollResult(logged, round) == Result.FOUND
                 || (set.isRestored()
                         && set.hosts().contains(round.host())
@@ -202,7 +203,9 @@ final class InSyncTracker {
                 && search.pollResult(logged, round) == Result.WAITING;
         InSyncSet set = prover.getNetwork().inSyncSet();
         // Any host that is in sync adds a new one, but only the committer an excluded one.
-        boolean isNew = !set.hosts().isEmpty() && !set.hosts().contains(round.host()) && !set.excludedHosts().contains(round.host());
+        boolean isNew = !set.hosts().isEmpty()
+                && !set.hosts().contains(round.host())
+                && !set.excludedHosts().contains(round.host());
         boolean isAwaited = isCommitter
                 ? isSearching || (set.isRestored() && prover.isWaitingForMerges(round.nowNanos() - startNanos))
                 : prover.getPartners().stream()
