@@ -1,8 +1,10 @@
-# Open: a committer that dies while it excludes one standby stops the other too
+# A committer that died while it excluded one standby stopped the other too
 
-A model found it by reading the [in-sync set](in-sync-set.md). No change is lost, and the hosts recover when the committer returns.
+A model found it by reading the [in-sync set](in-sync-set.md). No change was lost, and the hosts recovered when the committer returned.
 
-- **Cause.** An exclusion invalidates the set of both standbys, and the log does not say which is meant. The healthy one gets the next set a sync and a copy later.
-- **Considered, not tried.** Sending the next set in advance is unsafe: after a restart, the committer can reach the same fence by excluding the other standby.
-  The takeovers could pass through the excluded standby, but the other would have to read that from the log's history.
-- **Test.** `InSyncSetTest.secondHostSurvivesACommitterThatCrashesWhileItExcludesTheThird`, an expected failure.
+- **Cause.** An exclusion invalidates the set of both standbys, and the log does not say which is meant. The healthy one got the next set a sync and a copy later.
+- **Fix.** The healthy one gets the plan before the append, and assumes the next set if the fence is exactly 4 higher. Only an exclusion from the same fence by the same committer can end there.
+  So a committer that has restarted, or now wants to exclude the plan's holder, first raises the fence by 2.
+- **Rejected.** A different increment for each standby: takeovers can fill the gap between any two. Takeovers through the excluded standby: the other would have to read the log's history.
+- **Cost.** With three hosts, one round of copies before an exclusion. Two more commands if a committer starts without a standby, or changes its plan. Not measured.
+- **Tests.** `InSyncSetTest.secondHostSurvivesACommitterThatCrashes…`, `standbyThatAnInterruptedExclusionRetains…` and the two `…ExcludesAStandbyThatHolds…`, `CustomerFaultTest`.
