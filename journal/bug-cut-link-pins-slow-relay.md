@@ -8,6 +8,6 @@ A model found it, testing ff77d149; 0.3.0 has it too.
 - **Fix.** A route whose probe bounced counts as slower than one that works. If the avoided route is such a one, a route that shares one of its relays ranks
   behind a disjoint route, but ahead of a slow one. So a relay that forges the bounce attracts questions only while the disjoint route is slow or suspect.
 - **Result.** In one run of the same case, questions failed for under 5 s, and all 1,652 from 10 s to 95 s were valid.
-- **The limit.** Those first seconds remain: a cut link looks like a failed relay until the relays close it, after 3 s of silence.
+- **The first seconds.** A cut link looks like a failed relay until the relays close it, after 3 s of silence. [Probes of the remaining routes](bug-slow-link-hides-fast-route.md) cover that time.
 - **Cost.** One more map lookup for each flush while a route is avoided or unmeasured; not measured. No change of protocol.
 - **Test.** `SlowRelayTest.cutLinkBetweenRelaysLeadsToTheFastRouteThatSharesOneOfThem`, with the slow relay at either host.

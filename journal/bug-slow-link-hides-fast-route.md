@@ -18,8 +18,18 @@ Their retry shares no relay with the first route, so it took the other slow link
 
 Two later runs also had none after the first 5 s. One at a load average over 100 had 284: any overdue reply still moves the questions to the route with both slow links for a moment.
 
-**The limit.** The first seconds remain. A link's round trip is the least of four pings, a second apart, because a shorter window would take a passing queue for a slow link.
+**The first seconds.** A link's round trip is the least of four pings, a second apart, because a shorter window would take a passing queue for a slow link.
+Until then the retries alternated between two routes that share no relay, and never tried the other two. Now the first retry of a silent host also sends an empty message on those (`DetourSearch`).
+If one is answered 30 ms before any route of the questions, it carries them for 30 s or until it fails. A single fault changes no route, since its repetition is answered in time.
 
-**Cost.** A relay probe crosses one link between relays, and each event loop sends one empty message in 30 s to a prover that has a slow link. Not measured.
+| Timeouts in the 40 s from the fault, of about 1,800; one run each, at a load average of 70 to 130 | Before | Now |
+|---|---|---|
+| Two slow links | 217 | 0 |
+| [A cut link and a slow alternative](bug-cut-link-pins-slow-relay.md) | 223 | 7 |
 
-**Tests.** `SlowRelayTest`: `questionsLeaveTheSlowRelay`, with a slow relay for each host, and `oldOrMissingReportIsRenewedByAProbeAndNotByQuestions`.
+The overdue route gets no probe: its answer would end that route's avoidance, which a relay that drops only questions could use.
+So by reading, a slow route whose late reply beats the probes is still left only once the round trips show it. That takes a fast route of about 40 ms or more.
+
+**Cost.** A relay probe crosses one link between relays, and each event loop sends one empty message in 30 s to a prover that has a slow link. Up to three empty messages for each silence of a host. Not measured.
+
+**Tests.** `SlowRelayTest`: `questionsLeaveTheSlowRelay`, with a slow relay for each host, `oldOrMissingReportIsRenewedByAProbeAndNotByQuestions` and `questionsFindTheOnlyFastRouteBeforeTheRoundTripsShowIt`.

@@ -6,6 +6,7 @@ import static org.hopproof.relay.link.Timing.RETRY_MILLIS;
 
 import org.hopproof.log.directory.HostRoute;
 import org.hopproof.relay.link.RoundTripEstimator;
+import org.hopproof.transport.DetourSearch.Route;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,6 +26,9 @@ final class Destination {
     private static final int SHARED_RELAY_PENALTY = 2;
 
     private static final int SECOND_RELAY_PENALTY = 1;
+
+    /** The host's own reply outweighs every suspicion and estimate. */
+    private static final int DETOUR_PENALTY = -1;
 
     private static final int UNKNOWN_MILLIS = -1;
 
@@ -76,6 +80,15 @@ final class Destination {
     /** Whether a probe has shown that the avoided route lacked the link between its relays. It outlasts that link's repair. */
     private boolean isAvoidedForLink;
 
+    /** Runs from the first retry of a silence until a route of the questions replies, or a detour is found. */
+    @Nullable
+    DetourSearch detourSearch;
+
+    /** The result of the last search. It comes first unless it is avoided, until the round trips have followed. */
+    private @Nullable Route detour;
+
+    private int detourStartMillis;
+
     /** By position in the host's route, its last reported round trip to that relay, and when that was reported or requested. */
     private final int[] accessMillis = {UNKNOWN_MILLIS, UNKNOWN_MILLIS};
 
@@ -100,6 +113,9 @@ final class Destination {
             avoidedLocalRelay = -1;
             avoidedRemoteRelay = -1;
         }
+        if (detour != null && nowMillis - detourStartMillis > AVOID_MILLIS) {
+            detour = null;
+        }
         if (avoidedLocalRelay >= 0 && !isAvoidedForLink) {
             isAvoidedForLink = links.isRouteUnreachable(avoidedLocalRelay, avoidedRemoteRelay);
         }
@@ -116,14 +132,16 @@ final class Destination {
                     continue;
                 }
                 boolean isOneRelay = link.relayIndex == remoteRelays[remote];
-                int penalty = ((bouncedRoutes & getRouteBit(local, remote)) != 0 ? BOUNCED_PENALTY : 0)
-                        + (link.isPeerDraining() || links.isDraining(remoteRelays[remote]) ? DRAINING_PENALTY : 0)
-                        + (links.isSuspect(link.relayIndex) ? SUSPECT_PENALTY : 0)
+                int estimatedPenalty = (links.isSuspect(link.relayIndex) ? SUSPECT_PENALTY : 0)
                         + (links.isSuspect(remoteRelays[remote]) ? SUSPECT_PENALTY : 0)
                         + getAvoidancePenalty(link.relayIndex, remoteRelays[remote])
                         + (local == slowLocal ? SLOW_PENALTY : 0)
                         + remotePenalty
                         + (isOneRelay ? 0 : SECOND_RELAY_PENALTY);
+                boolean isDetour = detour != null && detour.hasRelays(link.relayIndex, remoteRelays[remote]);
+                int penalty = ((bouncedRoutes & getRouteBit(local, remote)) != 0 ? BOUNCED_PENALTY : 0)
+                        + (link.isPeerDraining() || links.isDraining(remoteRelays[remote]) ? DRAINING_PENALTY : 0)
+                        + (isDetour && !isDetourAvoided() ? DETOUR_PENALTY : estimatedPenalty);
                 if (penalty < lowestPenalty) {
                     lowestPenalty = penalty;
                     best = link;
@@ -133,6 +151,26 @@ final class Destination {
             }
         }
         return best;
+    }
+
+    /** A bounce for an absent host avoids its relay over either link. */
+    private boolean isDetourAvoided() {
+        return detour != null
+                && detour.remoteRelay() == avoidedRemoteRelay
+                && (detour.localRelay() == avoidedLocalRelay || avoidedLocalRelay < 0);
+    }
+
+    /** Returns whether the search has now found a detour. */
+    boolean advanceSearch(int elapsedMillis, int nowMillis) {
+        Route route = detourSearch == null ? null : detourSearch.pollDetour(elapsedMillis);
+        if (route == null) {
+            return false;
+        }
+        avoidRoute(-1, -1, nowMillis);
+        detourSearch = null;
+        detour = route;
+        detourStartMillis = nowMillis;
+        return true;
     }
 
     private int getAvoidancePenalty(int localRelayIndex, int remoteRelayIndex) {
@@ -195,6 +233,8 @@ final class Destination {
 
     /** Makes the next route share no relay with this one, where there is a choice. */
     void avoidRoute(int failedLocalRelay, int failedRemoteRelay, int nowMillis) {
+        // Only a confirmation may end the avoidance of a detour that has failed.
+        detour = isDetourAvoided() ? null : detour;
         avoidedLocalRelay = failedLocalRelay;
         avoidedRemoteRelay = failedRemoteRelay;
         avoidStartMillis = nowMillis;

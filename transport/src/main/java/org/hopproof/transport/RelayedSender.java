@@ -17,6 +17,7 @@ import java.util.function.IntPredicate;
 import org.hopproof.core.verdict.Reason;
 import org.hopproof.log.directory.Directory;
 import org.hopproof.relay.link.Frames;
+import org.hopproof.transport.DetourSearch.Route;
 import org.hopproof.transport.Peer.Health;
 import org.jspecify.annotations.Nullable;
 
@@ -25,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  * retransmission timer, which restarts whenever its oldest question is answered: a host that is merely behind causes no
  * repeats. When the timer expires, a message bounces or a link closes, the questions concerned go out again on a route
  * that shares no relay with the first. If the host is silent they go to the prover's standby as well, and the first
- * reply wins.
+ * reply wins. A DetourSearch then also probes the remaining routes.
  */
 /** The {@link QuestionSender} of one event loop. Confined to it. */
 final class RelayedSender implements QuestionSender {
@@ -184,9 +185,29 @@ final class RelayedSender implements QuestionSender {
                 if (probedRelay >= 0) {
                     sendContent(destination, session, link, probedRelay, 0);
                 }
+                probeDetours(destination, session);
             }
         }
         unflushed.clear();
+    }
+
+    /** Sends an empty message on each route that has carried neither the overdue questions nor their repetition. */
+    private void probeDetours(Destination destination, Session session) {
+        DetourSearch search = destination.detourSearch;
+        if (search == null || !search.probedRoutes.isEmpty()) {
+            return;
+        }
+        for (int position = 0; position < loop.links.getRelayCount(); position++) {
+            RelayLinks.RelayLink link = loop.links.findReadyLink(position);
+            for (int remoteRelay : destination.peer.route.relayIndexes()) {
+                if (link != null
+                        && !search.overdueRoute.hasRelays(link.relayIndex, remoteRelay)
+                        && (link.relayIndex != destination.localRelay || remoteRelay != destination.remoteRelay)) {
+                    search.probedRoutes.add(new Route(link.relayIndex, remoteRelay));
+                    sendContent(destination, session, link, remoteRelay, 0);
+                }
+            }
+        }
     }
 
     /** A key agreement takes as long as a hundred questions, and a full table can need thousands at once. */
@@ -286,6 +307,11 @@ final class RelayedSender implements QuestionSender {
         Destination destination = getDestination(peer);
         peer.recordReply(content[Messages.IS_WARMING_UP] != 0);
         destination.recordReply();
+        if (destination.detourSearch != null
+                && !destination.detourSearch.recordReply(
+                        new Route(header.getInt(Frames.TARGET_RELAY), header.getInt(Frames.SOURCE_RELAY)))) {
+            destination.detourSearch = null;
+        }
         if (Messages.hasTime(length - Messages.REPLY_HEADER_LENGTH, replyLength)) {
             peer.clock.recordTime(Messages.readTime(content, length), nowMillis);
         }
@@ -463,6 +489,12 @@ final class RelayedSender implements QuestionSender {
             failAttempt(destination, attempts.getOldestId(), Reason.TIMEOUT);
         }
         if (attempts.getSize() == 0) {
+            destination.detourSearch = null;
+            return;
+        }
+        if (destination.advanceSearch(elapsedMillis, nowMillis)) {
+            destination.restartTimer();
+            repeatAttempts(destination, id -> true, false);
             return;
         }
         destination.waitMillis += elapsedMillis;
@@ -511,6 +543,9 @@ final class RelayedSender implements QuestionSender {
             // The reply of a slow route may still come first and end the avoidance, so the routes are measured.
             for (int relayIndex : destination.peer.route.relayIndexes()) {
                 loop.links.compareRoutes(relayIndex, nowMillis);
+            }
+            if (isSilent && destination.detourSearch == null) {
+                destination.detourSearch = new DetourSearch(new Route(localRelay, remoteRelay));
             }
         }
         if (isSilent) {

@@ -249,6 +249,38 @@ class SlowRelayTest {
         }
     }
 
+    /**
+     * The querier has relays 0 and 1. Replies arrive only over {@code fastRoute}, which shares one relay with the first route and
+     * one with that of the repetition. No round trip shows that, as in the first seconds of a fault.
+     */
+    @ParameterizedTest
+    @CsvSource({"0, 1, 1-0", "0, 1, 0-1", "2, 3, 1-2", "2, 3, 0-3"})
+    void questionsFindTheOnlyFastRouteBeforeTheRoundTripsShowIt(int firstRelay, int secondRelay, String fastRoute)
+            throws Exception {
+        try (TransportFixture fixture = new TransportFixture(4)) {
+            TestHost querier = fixture.startHost(1, 0, 1);
+            fixture.startHost(PROVER, firstRelay, secondRelay);
+            querier.warmUp(PROVER);
+            AtomicInteger lostReplyCount = new AtomicInteger();
+            querier.filter = (relay, frame) -> {
+                String route = relay + "-" + ByteBuffer.wrap(frame).getInt(Frames.SOURCE_RELAY);
+                if (frame[Frames.TYPE] != Frames.REPLIES || route.equals(fastRoute)) {
+                    return List.of(frame);
+                }
+                lostReplyCount.incrementAndGet();
+                return List.of();
+            };
+
+            Polling.waitUntil(() -> {
+                lostReplyCount.set(0);
+                return IntStream.range(0, 10)
+                                .allMatch(subject ->
+                                        querier.fetchOutcome(PROVER, subject).equals(answered(subject)))
+                        && lostReplyCount.get() == 0;
+            });
+        }
+    }
+
     private static void delayRelay(
             TestHost host, int slowRelay, ScheduledExecutorService delayer, AtomicInteger slowMessageCount) {
         host.filter = (relay, frame) -> {
