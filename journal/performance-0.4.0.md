@@ -14,7 +14,7 @@ Each lab had 40,000 networks, cold verifiers, sealed answers and link tokens, an
 | Failover of the log, ms | 1,567, 1,593, 1,778 | 1,608, 1,622, 1,461 |
 
 The median CPU time rose by 7%, and the tail by about 100 ms. The fixes were measured only together, so the one that causes the tail is not known.
-The log's figures did not change beyond their spread. A host's own work for a policy change was not measured.
+[The warm-up discarded compiled code](bug-warm-up-discards-compiled-code.md) in that build. The log's figures did not change beyond their spread. A host's own work for a policy change was not measured.
 
 ## With the in-sync set
 

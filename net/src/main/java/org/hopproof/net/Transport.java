@@ -21,6 +21,8 @@ import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.DatagramChannel;
+import io.netty.channel.socket.SocketChannel;
 import io.netty.channel.socket.nio.NioDatagramChannel;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
@@ -163,7 +165,7 @@ public class Transport implements AutoCloseable {
                 }))
                 .register();
         if (registration.cause() != null) {
-            return createFailure(eventLoop, registration.cause());
+            return adaptFailure(eventLoop, registration);
         }
         Channel channel = registration.channel();
         var connected = channel.newPromise();
@@ -180,11 +182,15 @@ public class Transport implements AutoCloseable {
         return Epoll.isAvailable() ? new EpollSocketChannel() : new NioSocketChannel();
     }
 
-    /** Replaces Netty's failure, which notifies on a global thread and has a channel whose {@code close} throws. */
-    private static ChannelFuture createFailure(EventLoop eventLoop, Throwable cause) {
+    /** Replaces Netty's failure to open a socket, which notifies on a global thread and has a channel whose {@code close} throws. */
+    private static ChannelFuture adaptFailure(EventLoop eventLoop, ChannelFuture failure) {
+        // Loading EmbeddedChannel discards the compiled code of every pipeline, so other failures must not do that.
+        if (failure.channel() instanceof SocketChannel || failure.channel() instanceof DatagramChannel) {
+            return failure;
+        }
         Channel closed = new EmbeddedChannel();
         closed.close();
-        return new DefaultChannelPromise(closed, eventLoop).setFailure(cause);
+        return new DefaultChannelPromise(closed, eventLoop).setFailure(failure.cause());
     }
 
     /**
@@ -203,7 +209,7 @@ public class Transport implements AutoCloseable {
                     }
                 }))
                 .connect(connection.remoteAddress(), connection.localAddress());
-        return connected.cause() == null ? connected : createFailure(connection.eventLoop(), connected.cause());
+        return connected.cause() == null ? connected : adaptFailure(connection.eventLoop(), connected);
     }
 
     private static ChannelInitializer<Channel> wrapInitializer(Consumer<Channel> initializer) {

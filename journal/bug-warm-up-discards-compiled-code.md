@@ -1,0 +1,17 @@
+# A node discarded its compiled network code at the end of its warm-up, so its first traffic was slow
+
+A model found it while looking for the cause of the p99.9 of 114 to 140 ms in [performance-0.4.0.md](performance-0.4.0.md). No release has it: it came with [bug-descriptor-exhaustion.md](bug-descriptor-exhaustion.md).
+
+**Cause.** That fix gave every connection that fails at once an `EmbeddedChannel`. The warm-up's last connection is such a one, because its transport is closing.
+Loading the class adds subclasses of Netty's channel, pipeline and event loop, so the JVM discards the code that assumed there were none.
+A log of compilations showed `SslHandler.wrap`, `Link.channelRead` and `ScheduledFutureTask.run` among the discarded methods. The first real traffic had to compile them again.
+
+**Fix.** Only a failure to open a socket gets that channel. Other failures keep their own socket, as in 0.3.0.
+
+**Result.** The class was loaded in 3 of 3 hosts before, and in 0 of 2 now. The latency was not measured again here: the machine was too busy for that.
+
+**Wrong guesses.** The lookup window and the further lookup for a peer key, both by reading. Neither was changed.
+
+**Cost.** None. A node that runs out of descriptors still loads the class once.
+
+**Test.** `TransportTest.connectOnAClosedTransportFailsWithItsOwnSocket`.
