@@ -72,18 +72,21 @@ final class CustomerSearch {
                     .map(Map.Entry::getKey)
                     .collect(Collectors.toSet());
             boolean isFound = finished.contains(Reply.IN_SYNC)
-                    || (finished.contains(Reply.WITHOUT_SET) && failedHosts.isEmpty() && !hasRemovedHost());
+                    || (failedHosts.isEmpty()
+                            && replies.entrySet().stream()
+                                    .anyMatch(entry -> entry.getValue().join() == Reply.WITHOUT_SET
+                                            && !mayLackChangeOfRemovedHost(entry.getKey())));
             result = isFound ? Result.FOUND : Result.NOT_FOUND;
             foundView = result == Result.FOUND ? startView : foundView;
         }
         return result;
     }
 
-    /** Returns whether the local set is superseded, and one of its hosts was removed with any changes that only it had. */
-    private boolean hasRemovedHost() {
+    /** Returns whether a host of the local set was removed, and may have acknowledged a change without {@code sender}. */
+    private boolean mayLackChangeOfRemovedHost(Fingerprint sender) {
         StoredNetwork network = prover.getNetwork();
         InSyncSet set = network.inSyncSet();
-        return set.fence() < set.minFence()
+        return (set.fence() < set.minFence() || !set.hosts().contains(sender))
                 && set.hosts().stream().anyMatch(host -> network.secrets().findHostPosition(host) < 0);
     }
 

@@ -317,6 +317,7 @@ final class NetworkState {
         // The first host to bind becomes the committer, so the standbys of a new network wait for the first listed one.
         boolean awaitsFirstHost = committer == null
                 && prover.getNetwork().commitments().isEmpty()
+                && !logged.isAhead(secrets)
                 && revoked.equals(RevokedNetwork.NONE)
                 && secrets.findHostPosition(round.host()) > 0;
         return logged.hasEmptySlot() && !awaitsFirstHost ? Step.ADD_HOST : Step.NONE;

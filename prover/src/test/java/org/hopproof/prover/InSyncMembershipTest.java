@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.hopproof.log.directory.Commands;
 import org.hopproof.log.directory.HostRecord;
 import org.hopproof.log.directory.NetworkKeys;
@@ -67,20 +68,45 @@ class InSyncMembershipTest extends StandbyTestBase {
         Prover prover = first.getProver(1);
         waitUntil(() -> !prover.getPartners().isEmpty() && first.mirror.getView() != null);
 
-        CustomerSearch search = new CustomerSearch(prover, new FormerHosts(first.dataDirectory));
-        waitUntil(() -> {
-            Round round = new Round(
-                    first.mirror.getView(),
-                    null,
-                    first.fingerprint,
-                    System.nanoTime(),
-                    0,
-                    null,
-                    () -> {},
-                    (sender, copies) -> CompletableFuture.completedFuture(null));
-            return search.pollResult(getLogged(), round) != CustomerSearch.Result.WAITING && search.hasAllReplies();
-        });
-        assertThat(search.getFoundView()).isNotNull();
+        assertThat(searchAllHosts(first)).isEqualTo(CustomerSearch.Result.FOUND);
+    }
+
+    /** Returns the result of the first search that every other host replies to. It merges nothing. */
+    private CustomerSearch.Result searchAllHosts(TestHost host) throws IOException {
+        CustomerSearch search = new CustomerSearch(host.getProver(1), new FormerHosts(host.dataDirectory));
+        Supplier<CustomerSearch.Result> poll = () -> search.pollResult(
+                getLogged(),
+                new Round(
+                        host.mirror.getView(),
+                        null,
+                        host.fingerprint,
+                        System.nanoTime(),
+                        0,
+                        null,
+                        () -> {},
+                        (sender, copies) -> CompletableFuture.completedFuture(null)));
+        waitUntil(() -> poll.get() != CustomerSearch.Result.WAITING && search.hasAllReplies());
+        return poll.get();
+    }
+
+    @Test
+    void copyWithoutASetDoesNotConfirmAHostThatHasFetchedTheExclusionOfBoth() throws IOException {
+        TestHost third = addStandby();
+        third.stop();
+        blockOutgoingCalls(first);
+        waitUntil(() -> second.getProver(1).getNetwork().inSyncSet().hosts().equals(Set.of(first.fingerprint)));
+        second.stop();
+        addCustomer(first, 5).join();
+        first.stop();
+        // A host of version 0.3.0 stores no set, and merges none.
+        updateStore(third, network -> network.withInSyncSet(InSyncSet.createEmpty(getLoggedFence())));
+        InSyncSetTest.failWrites(third);
+        third.start();
+        second.start();
+        submitRequest(second, SecretsRequest.removeHost(first.fingerprint));
+
+        assertThat(searchAllHosts(second)).isEqualTo(CustomerSearch.Result.NOT_FOUND);
+        assertThat(second.getProver(1).getInSyncStatus().isInSync()).isFalse();
     }
 
     @Test

@@ -354,7 +354,8 @@ class InSyncSetTest extends StandbyTestBase {
         third.stop();
         // A host of version 0.3.0 stores no set, and merges none.
         try (NodeStore store = NodeStore.open(third.dataDirectory)) {
-            store.saveNetworks(List.of(second.getProver(1).getNetwork().withInSyncSet(InSyncSet.NONE)));
+            store.saveNetworks(
+                    List.of(second.getProver(1).getNetwork().withInSyncSet(InSyncSet.createEmpty(getLoggedFence()))));
         }
         failWrites(third);
         third.startAsync();
