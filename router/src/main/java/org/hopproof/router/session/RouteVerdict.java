@@ -1,10 +1,12 @@
 package org.hopproof.router.session;
 
+import java.util.Arrays;
 import org.hopproof.core.path.Role;
 import org.hopproof.core.verdict.Reason;
 import org.hopproof.core.verdict.Result;
 import org.hopproof.core.verdict.Verdict;
 import org.hopproof.core.verdict.VerdictRules;
+import org.hopproof.formats.text.ResultText;
 
 /** The codes for what a router needs to know of a result. They are also the values of the verdict community. */
 public final class RouteVerdict {
@@ -41,10 +43,13 @@ public final class RouteVerdict {
                 : code;
     }
 
-    /** Returns the AS that leaked the route of {@code result}, or 0 if none did or several did. */
+    /** Returns the AS that leaked or poisoned the route of {@code result}, as its incident does, or 0 if none did or several did. */
     static int findLeaker(Result result, Role role) {
-        int[] leakHops = VerdictRules.findLeakHops(result, role);
-        return leakHops.length == 1 ? result.asns[leakHops[0]] : 0;
+        int[] leakers = Arrays.stream(VerdictRules.findLeakHops(result, role))
+                .map(leakHop -> ResultText.findLeaker(result, leakHop))
+                .distinct()
+                .toArray();
+        return leakers.length == 1 ? leakers[0] : 0;
     }
 
     /** Returns whether the shipped router configurations reject a route with {@code code}. */
