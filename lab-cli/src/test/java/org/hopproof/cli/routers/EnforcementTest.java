@@ -78,6 +78,20 @@ class EnforcementTest extends BorderNetworkTestBase {
     }
 
     @Test
+    void installsNoRouteInsideTheNodesSubnet() throws IOException {
+        String nodePrefix = "192.0.2.0/30";
+        announce(List.of(nodePrefix), 0, PEER, "64501 64500");
+        expected.put(nodePrefix + " to " + CUSTOMER.getLinkName(0), "64510 64501 64500");
+        checkRoutes();
+        // These routes are installed after that one would have been.
+        List<String> markers = createPrefixes();
+        announce(markers, 0, PEER, "64501 64500");
+        expectRoute(markers, PEER, "64501 64500");
+        expected.put(nodePrefix + " at 0", ABSENT);
+        checkRoutes();
+    }
+
+    @Test
     void localPolicyAppliesWithAndWithoutALeak() throws IOException {
         List<String> prefixes = createPrefixes();
         List<String> leaked = createPrefixes();
