@@ -9,9 +9,13 @@ A rejection now has only `local-AS`, which FRR also keeps from eBGP, so a covere
 
 **Tried and undone:** sparing an aggregate that lacks the map, by giving the rejections inside it no well-known community. [FRR then announced them](bug-rejection-announced.md).
 
-**Open:** without the map, a rejection inside the aggregate withdraws it (`frr_as_set_aggregate.py`), and the network's other routers reject it for its AS_SET, with or without a leak. An outbound route map of FRR 8.4.4 cannot match a local origin (`match peer` sees the receiver),
-and a neighbor with a link-local next hop can forge the aggregate's AGGREGATOR and its missing next hop, so they cannot exempt a route from verification (`frr_aggregate_at_other_router.py`).
+**Fix for an aggregate without the map.** An outbound route map of FRR 8.4.4 cannot match a local origin (`match peer` sees the receiver), but only an originated route has no next hop. A neighbor can forge that with `::` and a link-local address,
+so import marks such routes with `7909:10`, and the maps toward the node and iBGP give any other `7909:8`. The node verifies no such route with the network's AGGREGATOR, so the other routers keep it.
+For its own router it applies the fallback (`InheritingAggregates`): it alerts, and returns nothing for the prefixes inside. The mark does not depend on an AS_SET in the path, which a rejection itself would create, and so oscillate.
+
+**Open:** without the map, the leaks inside stay in use (`frr_as_set_aggregate.py --require-rejection`). FRR filters on nothing before the export map that an aggregate does not inherit.
+An aggregate that covers a route with the next hop `::` inherits `7909:10`, and is still withdrawn or rejected. A tag is not inherited, but an import policy that sets another would let a neighbor's route pass unverified.
 
 **Cost.** With the map, the aggregate loses a covered route's own `local-AS` while a rejection is covered. Its AS_SET still lists the leak's ASNs, as without hopproof.
 
-**Tests:** `FrrRecoveryTest.announcesAnAsSetAggregateThatCoversARejectedPrefix`; `AlternativesTest.theNetworksOwnAggregateIsNotVerifiedAndIsAnAlternative`.
+**Tests:** `FrrRecoveryTest.announcesAnAsSetAggregateThatCoversARejectedPrefix`; `AlternativesTest.theNetworksOwnAggregateIsNotVerifiedAndIsAnAlternative`; `FrrRecoveryTest.announcesAnAsSetAggregateWithoutItsRouteMapAndKeepsTheLeaksInside`; `AggregateTest`; `DifferentialTest` (`AS_SET_AGGREGATE`).

@@ -1,6 +1,6 @@
 # FRR's graceful restart can keep a withdrawn leak in the kernel, or defer route selection for 360 s (open)
 
-A model found both while testing the shipped configuration. Both also occur without hopproof; [graceful-restart.md](graceful-restart.md) has the causes. The Java tests avoid them with a pause of 2 s and a passive iBGP end.
+A model found both while testing the shipped configuration. Both also occur without hopproof; [graceful-restart.md](graceful-restart.md) has the causes. The Java tests avoid them with a pause of 2 s and a passive iBGP end, except `DifferentialTest.aLeakFromBgpdsLastSecondLeavesTheKernelAfterAGracefulRestart`, which is expected to fail.
 The scripts below have neither, and fail on FRR 8.4.4 and 10.3, one run each.
 
 | Fault | Attempt | Test |

@@ -9,7 +9,10 @@ A BGP route is also verified again when the router repeats it. That alone was a 
 
 **Cost.** A refused route counts 72 bytes, plus 4 for each ASN and 12 for each large community, against [a bound of 1/32 of the heap](bug-refused-routes-close-session.md). Each announcement tests one more flag; not measured.
 
-**Open:** a route past that bound is not retried, and the node warns. A BMP route's path cannot be had again without memory or a reset, which drops all the router's routes. A BGP route could be retried from the session's attributes; that was not tried.
+A BGP route past that bound takes one bit, and is retried from the session's stored attributes. Test: `StrictModeTest.refusedRoutesPastTheMemoryForRetriesAreVerifiedOnceThereIsRoom`.
+
+**Open:** a BMP route past the bound is not retried, and the node warns. Its path cannot be had again without storing it or a reset. More memory [closed the session](bug-refused-routes-close-session.md).
+A reset once there is room was not run: it frees that router's routes, so two routers past the limit would reset each other without end. Storing the paths on disk was not tried.
 Test: `BmpSessionTest.watchesRefusedRoutesThatExceededTheMemoryForRetries`.
 
 **Tests:** `StrictModeTest.aRouteThatWasRefusedAtTheLimitIsVerifiedOnceThereIsRoom`, `BmpSessionTest.watchesRoutesThatWereRefusedAtTheLimitAsRoomAppears`.

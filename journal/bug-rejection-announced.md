@@ -6,6 +6,6 @@ A model found it while testing 392c8abd on FRR 8.4.4 and 10.3. It was in no rele
 
 **Fix.** That is undone: every rejection has `local-AS`, which FRR tests before any export map. A further match in the map would not be safe, since earlier entries can change what it matches.
 
-**Cost.** A rejection again withdraws an `as-set` aggregate that lacks the map, as in 0.3.0.
+**Cost.** A rejection would withdraw an `as-set` aggregate that lacks the map, so the node sends none inside one.
 
-**Tests:** `FrrRecoveryTest.announcesNoRejectionInsideAnAsSetAggregateWhateverTheExportMapSets`, `AlternativesTest.aRejectionInsideTheRoutersOwnAggregateIsLikeAnyOther`.
+**Test:** `FrrRecoveryTest.announcesAnAsSetAggregateWithoutItsRouteMapAndKeepsTheLeaksInside`, whose export map sets a tag.

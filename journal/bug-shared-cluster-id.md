@@ -8,6 +8,6 @@ Only a copy can outrank a rejection, so no configuration delivers the valid rout
 **Tried and undone:** keeping a prefix's leak while its rejection would cost the other router its route. [Prefixes then flapped without end](bug-shared-cluster-oscillation.md), and [leaks stayed in use for nothing](bug-shared-cluster-stale-conflict.md).
 Ending enforcement for the whole router was rejected: it admits every leak at reflectors that never depend on each other, and in BIRD.
 
-The node keeps enforcing. `status` names the cluster id once the router has reflected a route.
+So the node cannot safely leave the routes alone, and keeps enforcing. `status` names the cluster id once the router has reflected a route.
 
 **Test:** `frr_shared_cluster_id.py`.

@@ -1,4 +1,4 @@
-# With FRR's `bgp suppress-fib-pending`, a rejection outlasts its leak (open)
+# With FRR's `bgp suppress-fib-pending`, a rejection outlasted its leak (partly open)
 
 A model found it while testing 72a28ff1. The prefix keeps no route after a valid one arrives, and FRR 10.3 keeps announcing the leak.
 
@@ -14,5 +14,13 @@ No rejection can work with the option. `group_announce_route` sends nothing whil
 An installed rejection would hide the covering route, and one that resolved through that route could not be installed for a prefix that has none.
 Setting the option before removing it would keep FRR 8.4.4's counter right, but in FRR 10.3 `bgp_suppress_fib_pending_set` resets every session for each of the two lines.
 
-The node does not detect the case. The only sign is that FRR does not send the rejection back, and BIRD or a slow router looks the same.
-The manual and `frr.conf` say to remove the option. **Test:** `frr_suppress_fib_pending.py`.
+**Fallback** (`FibSuppressionDetector`). The node detects the option, alerts, and from then on sends that session no rejection for a prefix without an alternative. Prefixes with one stay enforced.
+
+- A missing echo of the rejection was the first signal. It worked on FRR 10.3 only: 8.4.4 sends the rejection back before it marks the prefix as pending. So the node changes one rejection's local preference, and awaits that echo.
+- A slow router, or BIRD with a hostname, sends no echo either. So a missing one only causes a route refresh. The proof is a refresh that omits the leak without a withdrawal, so no timeout ends enforcement.
+
+**Cost.** At most one further UPDATE for each keepalive while new prefixes lose their routes. A router that does not echo within 10 keepalives sends one family's table again, and each time that timeout grows 16-fold. Not measured.
+
+**Open.** With the option, a prefix with only leaks keeps them, and before the detection a rejection can outlast its leak by about 15 keepalives.
+
+**Tests:** `FibSuppressionTest`, `SuppressFibPendingTest`, `frr_suppress_fib_pending.py`. With `--require-rejection` the script shows the open part.

@@ -11,4 +11,4 @@ Test: `AlternativesTest.anEbgpRouteWithAnIpv4MappedNextHopIsAnAlternativeOnlyWit
 which for a copy is the node's. With an alias the valid route stayed, on FRR 8.4.4 and 10.3.
 
 `frr.conf` now marks a next hop outside `HOPPROOF-LINKS-IPV6` with `7909:9`, and the node advises an alias when it returns such a copy. It still enforces, because a multihop neighbor's address has the mark too, and resolves.
-Tests: `AlternativesTest.warnsOfACopyWhoseNextHopIsOffTheLinks`; `frr_unresolved_global_next_hop.py --require-route` shows the open part.
+Tests: `AlternativesTest.warnsOfACopyWhoseNextHopIsOffTheLinks`; `frr_unresolved_global_next_hop.py --require-route` shows the open part. `DifferentialTest` (`OFF_LINK_NEXT_HOP`) covers the rejection and the alias.

@@ -115,6 +115,13 @@ groups:
           summary: "A router of {{ $labels.instance }} has a cluster id that another router may share"
           description: That router would lose its routes for a prefix with a leak. Remove the id from the router that "hopproof status" names.
 
+      - alert: HopproofRouterPartlyEnforced
+        expr: hopproof_partly_enforced_routers > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "A router of {{ $labels.instance }} keeps leaks because of its configuration"
+          description: A rejection would cost it valid routes. Change the setting that "hopproof status" names.
+
       - alert: HopproofRouterFlapping
         expr: increase(hopproof_router_sessions_lost_total[15m]) > 2
         labels: {severity: warning}

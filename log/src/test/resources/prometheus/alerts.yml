@@ -227,6 +227,20 @@ tests:
               summary: "A router of a has a cluster id that another router may share"
               description: That router would lose its routes for a prefix with a leak. Remove the id from the router that "hopproof status" names.
 
+  - name: HopproofRouterPartlyEnforced
+    interval: 1m
+    input_series:
+      - {series: 'hopproof_partly_enforced_routers{instance="a"}', values: 1x20}
+      - {series: 'hopproof_partly_enforced_routers{instance="b"}', values: 0x20}
+    alert_rule_test:
+      - eval_time: 1m
+        alertname: HopproofRouterPartlyEnforced
+        exp_alerts:
+          - exp_labels: {instance: a, severity: critical}
+            exp_annotations:
+              summary: "A router of a keeps leaks because of its configuration"
+              description: A rejection would cost it valid routes. Change the setting that "hopproof status" names.
+
   - name: HopproofRouterFlapping
     interval: 1m
     input_series:

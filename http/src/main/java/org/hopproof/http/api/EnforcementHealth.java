@@ -38,6 +38,14 @@ record EnforcementHealth(List<RouterEnforcement> routers) {
                         + " a router that shares it drops this one's routes for a prefix with a leak."
                         + " In FRR, run 'no bgp cluster-id'");
             }
+            if (router.inheritingAggregate() != null) {
+                warnings.add(name + " keeps the leaks inside its as-set aggregate " + router.inheritingAggregate()
+                        + ", which a rejection would withdraw; add 'route-map HOPPROOF-AGGREGATE' to it");
+            }
+            if (router.suppressesFibPending()) {
+                warnings.add(name + " keeps the routes of prefixes that have only leaks, because a rejection would"
+                        + " outlast its leak; run 'no bgp suppress-fib-pending', and reset the node's session");
+            }
         }
         unconfirmedPartners.forEach(partner -> warnings.add("the host at "
                 + partner.getHost().address() + " has not confirmed the enforcement settings"
@@ -72,6 +80,10 @@ record EnforcementHealth(List<RouterEnforcement> routers) {
                 "routers_with_cluster_id",
                 "BGP routers whose cluster id is not their router id.",
                 sumCounts(router -> router.clusterId() == null ? 0 : 1));
+        series.addGauge(
+                "partly_enforced_routers",
+                "BGP routers that keep some leaks, because a rejection would do harm with their configuration.",
+                sumCounts(router -> router.inheritingAggregate() != null || router.suppressesFibPending() ? 1 : 0));
     }
 
     private long sumCounts(ToIntFunction<RouterEnforcement> count) {

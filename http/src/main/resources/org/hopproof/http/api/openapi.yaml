@@ -488,6 +488,8 @@ components:
         is_over_limit: {type: boolean}
         missing_token_count: {type: integer}
         cluster_id: {type: string, nullable: true, description: Null unless it differs from the router id.}
+        inheriting_aggregate: {type: string, nullable: true, description: An as-set aggregate without its route map. Leaks inside it stay in use.}
+        suppresses_fib_pending: {type: boolean, description: Prefixes with only rejected routes keep them.}
     RejectedRoutes:
       type: object
       properties:

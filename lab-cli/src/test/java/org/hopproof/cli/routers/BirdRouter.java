@@ -121,6 +121,12 @@ final class BirdRouter extends BorderRouter {
         startDaemon("-R");
     }
 
+    /** Deletes the route to another router's IPv6 loopback address. Their session, which is over IPv4, stays. */
+    void deleteIpv6LoopbackRoute(int other) throws IOException {
+        namespace.runScript("sed -i '\\|route %s/128|d' bird.conf".formatted(Topology.getLoopbackAddress(6, other)));
+        namespace.waitForOutput(CLIENT + "configure", "Reconfigur");
+    }
+
     /** Suspends the daemon, as a scan of a full kernel table does in BIRD 2. */
     void suspendDaemon(int seconds) throws IOException {
         namespace.runScript("kill -STOP %1$s; sleep %2$d; kill -CONT %1$s".formatted(pid, seconds));

@@ -155,6 +155,24 @@ abstract class BorderNetworkTestBase {
         }
     }
 
+    /** Waits until the node lists one route of each prefix with {@code action}, for that router of each network. */
+    void waitForActions(List<String> prefixes, int routerIndex, String action) throws IOException {
+        List<String> addresses = networks.stream()
+                .map(network -> network.routers.get(routerIndex).managementAddress)
+                .toList();
+        Polling.waitUntil(
+                "the action " + action + " for " + prefixes,
+                Namespace.TIMEOUT,
+                () -> lab.readJsonLines("enforcement routes").stream()
+                                .filter(route ->
+                                        addresses.contains(route.path("router").asText())
+                                                && prefixes.contains(
+                                                        route.path("prefix").asText())
+                                                && route.path("action").asText().equals(action))
+                                .count()
+                        == (long) prefixes.size() * networks.size());
+    }
+
     /** Waits until {@code status} has a warning with {@code text}, or has none. */
     void waitForWarning(String text, boolean isPresent) throws IOException {
         Polling.waitUntil(

@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertAll;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -17,7 +18,9 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.hopproof.lab.cluster.Polling;
+import org.hopproof.net.KnownIssue;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
@@ -44,7 +47,33 @@ class DifferentialTest {
 
     private static final String SUMMARY_PREFIX = "10.0.0.0/18";
     private static final String RESTART_ROUTER = "restart router";
-    private static final List<RouterKind> KINDS = RouterKind.listAvailableKinds();
+    private static final String KILL_ROUTER = "kill router";
+
+    /** Keeps {@link #SUMMARY_PREFIX} a customer's route, whatever the others inside it are. */
+    private static final Announcement AGGREGATED_ROUTE =
+            new Announcement(0, Neighbor.CUSTOMER, "10.0.63.0/24", "64502 64520");
+
+    /** Forwards port 1793 to the loopback listener. A router at 192.0.2.N gets the source address 127.0.1.N. */
+    private static final String FORWARDER = """
+            import asyncio
+
+            async def copy_stream(reader, writer):
+                try:
+                    while data := await reader.read(65536):
+                        writer.write(data)
+                finally:
+                    writer.close()
+
+            async def forward_connection(reader, writer):
+                source = writer.get_extra_info("peername")[0].replace("192.0.2.", "127.0.1.")
+                node_reader, node_writer = await asyncio.open_connection("127.0.0.1", 1790, local_addr=(source, 0))
+                await asyncio.gather(copy_stream(reader, node_writer), copy_stream(node_reader, writer))
+
+            async def run_server():
+                await (await asyncio.start_server(forward_connection, "192.0.2.2", 1793)).serve_forever()
+
+            asyncio.run(run_server())
+            """;
 
     @SuppressWarnings("ImmutableEnumChecker") // No field is modified after construction.
     enum Scenario {
@@ -67,7 +96,30 @@ class DifferentialTest {
         STALE_ROUTES(Topology.FULL_MESH),
 
         /** FRR suppresses the prefixes of {@link #SUMMARY_PREFIX}. */
-        SUMMARY_ONLY_AGGREGATE(Topology.FULL_MESH);
+        SUMMARY_ONLY_AGGREGATE(Topology.FULL_MESH),
+
+        /** FRR aggregates them with "as-set". Its path also lists the ASNs of leaks, so only its presence is compared. */
+        AS_SET_AGGREGATE(Topology.FULL_MESH),
+
+        /** FRR queues its iBGP updates, so a leak and its rejection arrive while a valid route's withdrawal waits. */
+        QUEUED_WITHDRAWALS(Topology.FULL_MESH),
+
+        /** BIRD's router 0 cannot resolve the next hop of the other router's IPv6 routes. */
+        UNRESOLVABLE_NEXT_HOP(Topology.FULL_MESH),
+
+        /** FRR resolves only the link-local half of one neighbor's next hop. That neighbor has an alias. */
+        OFF_LINK_NEXT_HOP(Topology.FULL_MESH),
+
+        /** FRR's router 0 reaches a loopback listener through a forwarder, and has no route to the dummy address. */
+        TCP_FORWARDER(
+                Topology.FULL_MESH,
+                "--hosts 1 --router 127.0.1.10 --router 127.0.1.12 --router 127.0.1.11 --router 127.0.1.13",
+                false,
+                false,
+                List.of("", "", "")),
+
+        /** Unlike {@link #GRACEFUL_RESTART}, it kills FRR's bgpd without suspending it first. */
+        RESTART_WITHOUT_PAUSE(Topology.FULL_MESH, "--hosts 1", false, true, List.of("", KILL_ROUTER));
 
         final NetworkSpec spec;
         final String labOptions;
@@ -89,11 +141,21 @@ class DifferentialTest {
             this.labOptions = labOptions;
             this.faults = faults;
         }
+
+        boolean appliesTo(RouterKind kind) {
+            return switch (this) {
+                case UNRESOLVABLE_NEXT_HOP -> kind.isBird();
+                case AS_SET_AGGREGATE, QUEUED_WITHDRAWALS, OFF_LINK_NEXT_HOP, TCP_FORWARDER, RESTART_WITHOUT_PAUSE ->
+                    !kind.isBird();
+                default -> true;
+            };
+        }
     }
 
     private RouterLab lab;
     private int routerCount;
-    private boolean hasStaleRoutes;
+    private Scenario scenario;
+    private Duration timeout = Namespace.TIMEOUT;
     private final Random random = new Random(SEED);
     private final Random tieFreeRandom = new Random(~SEED);
     private final List<AutoCloseable> resources = new ArrayList<>();
@@ -118,10 +180,23 @@ class DifferentialTest {
     }
 
     @ParameterizedTest
-    @EnumSource
-    void routesAsIfTheLeaksWereNeverAnnounced(Scenario scenario, @TempDir Path directory) throws Exception {
+    @EnumSource(mode = EnumSource.Mode.EXCLUDE, names = "RESTART_WITHOUT_PAUSE")
+    void routesAsIfTheLeaksWereNeverAnnounced(Scenario selectedScenario, @TempDir Path directory) throws Exception {
+        runScenario(selectedScenario, directory);
+    }
+
+    @Test
+    @KnownIssue
+    void aLeakFromBgpdsLastSecondLeavesTheKernelAfterAGracefulRestart(@TempDir Path directory) throws Exception {
+        runScenario(Scenario.RESTART_WITHOUT_PAUSE, directory);
+    }
+
+    private void runScenario(Scenario selectedScenario, Path directory) throws Exception {
+        scenario = selectedScenario;
+        List<RouterKind> kinds = RouterKind.listAvailableKinds().stream()
+                .filter(scenario::appliesTo)
+                .toList();
         routerCount = scenario.spec.topology().routerCount;
-        hasStaleRoutes = scenario == Scenario.STALE_ROUTES;
         lab = addResource(new RouterLab(directory, scenario.labOptions));
         List<String> hostNames = lab.findHostNames(64510);
         boolean hasStandby = hostNames.size() > 1;
@@ -129,14 +204,31 @@ class DifferentialTest {
             lab.addStandbyListener(hostNames.get(1), config -> {});
         }
         NetworkSpec plainSpec = scenario.spec.withSource(NetworkSpec.Source.PLAIN);
-        for (RouterKind kind : KINDS) {
+        for (RouterKind kind : kinds) {
             networks.put(kind, addResource(new BorderNetwork(directory, kind, scenario.spec)));
             references.put(kind, addResource(new BorderNetwork(directory, kind, plainSpec)));
         }
-        Parallel.runForEach(listAllNetworks(), network -> network.start(lab));
-        if (scenario == Scenario.SUMMARY_ONLY_AGGREGATE) {
-            Parallel.runForEach(listAllNetworks(), DifferentialTest::addSummaryOnlyAggregate);
+        if (scenario == Scenario.TCP_FORWARDER) {
+            lab.namespace.writeFile("forwarder.py", FORWARDER);
+            lab.namespace.startProgram("forwarder", "python3 forwarder.py");
         }
+        if (scenario == Scenario.AS_SET_AGGREGATE) {
+            announcements.put("aggregated", AGGREGATED_ROUTE);
+        }
+        if (scenario == Scenario.UNRESOLVABLE_NEXT_HOP) {
+            // The unresolvable route has the lower MED. Random changes rarely give such a pair a leak.
+            String prefix = "2001:db8:ff::/48";
+            Announcement leak = new Announcement(0, Neighbor.CUSTOMER, prefix, "64502 64501 64500");
+            leaks.add(leak);
+            announcements.put("leak", leak);
+            announcements.put("resolvable", new Announcement(0, Neighbor.PEER, prefix, "64501 64520", "bgp_med = 10;"));
+            announcements.put("unresolvable", new Announcement(1, Neighbor.PEER, prefix, "64501 64520"));
+        }
+        Parallel.runForEach(listAllNetworks(), network -> {
+            network.neighbors.hasOffLinkNextHop = scenario == Scenario.OFF_LINK_NEXT_HOP;
+            network.start(lab);
+            configureNetwork(network);
+        });
         boolean isHealthy = true;
         for (int step = 0; step < scenario.faults.size(); step++) {
             String fault = scenario.faults.get(step);
@@ -145,6 +237,8 @@ class DifferentialTest {
                 Parallel.runForEach(
                         listAllNetworks(),
                         network -> network.routers.get(routerIndex).restartGracefully());
+            } else if (fault.equals(KILL_ROUTER)) {
+                restartAfterLeak();
             } else if (!fault.isEmpty()) {
                 lab.runHopproof("lab " + fault + " " + hostNames.get(0));
                 isHealthy = hasStandby || fault.equals("resume") || fault.equals("restart");
@@ -164,8 +258,8 @@ class DifferentialTest {
             assertThat(leakedPrefixes).hasSizeBetween(PREFIX_COUNT / 8, PREFIX_COUNT - PREFIX_COUNT / 8);
             Set<String> ignoredPrefixes = isHealthy ? Set.of() : leakedPrefixes;
             String stepName = scenario + ", step " + step;
-            assertAll(KINDS.stream().map(kind -> () -> waitForEqualStates(kind, markers, ignoredPrefixes, stepName)));
-            for (RouterKind kind : KINDS) {
+            assertAll(kinds.stream().map(kind -> () -> waitForEqualStates(kind, markers, ignoredPrefixes, stepName)));
+            for (RouterKind kind : kinds) {
                 if (fault.equals("kill") && !hasStandby) {
                     assertThat(networks.get(kind).readState())
                             .as("the leaks without a node")
@@ -175,14 +269,59 @@ class DifferentialTest {
         }
     }
 
-    private static void addSummaryOnlyAggregate(BorderNetwork network) throws IOException {
-        if (network.routers.get(0) instanceof FrrRouter router) {
-            router.namespace.runScript(router.formatShellScript(
-                    "configure",
-                    "router bgp",
-                    "address-family ipv4 unicast",
-                    "aggregate-address " + SUMMARY_PREFIX + " summary-only"));
+    private void configureNetwork(BorderNetwork network) throws IOException {
+        if (!(network.routers.get(0) instanceof FrrRouter router)) {
+            if (scenario == Scenario.UNRESOLVABLE_NEXT_HOP) {
+                ((BirdRouter) network.routers.get(0)).deleteIpv6LoopbackRoute(1);
+            }
+            return;
         }
+        boolean isPlain = network.spec.isPlain();
+        switch (scenario) {
+            case SUMMARY_ONLY_AGGREGATE -> addAggregate(router, "summary-only");
+            case AS_SET_AGGREGATE -> addAggregate(router, isPlain ? "as-set" : "as-set route-map HOPPROOF-AGGREGATE");
+            case QUEUED_WITHDRAWALS -> router.applyCommands("router bgp", "neighbor INTERNAL advertisement-interval 3");
+            case OFF_LINK_NEXT_HOP -> {
+                if (!isPlain) {
+                    router.applyCommands("ipv6 route fd00:7908::1/128 fe80::1 " + Neighbor.PEER.getLinkName(0));
+                    router.applyCommands(
+                            "route-map FROM-64501 permit 20",
+                            "set large-community 64510:9235:64501 64510:9236:1 additive");
+                }
+            }
+            case TCP_FORWARDER -> {
+                if (!isPlain) {
+                    router.applyCommands(
+                            "router bgp",
+                            "neighbor " + RouterLab.NODE_ADDRESS + " port 1793",
+                            "do clear bgp " + RouterLab.NODE_ADDRESS);
+                    router.namespace.waitForOutput(
+                            "ss --tcp --numeric state established", RouterLab.NODE_ADDRESS + ":1793");
+                }
+            }
+            default -> {}
+        }
+    }
+
+    private static void addAggregate(FrrRouter router, String options) throws IOException {
+        router.applyCommands(
+                "router bgp", "address-family ipv4 unicast", "aggregate-address " + SUMMARY_PREFIX + " " + options);
+    }
+
+    /** Kills bgpd of router 0 just after it has installed a leak, which is withdrawn before the restart. */
+    private void restartAfterLeak() throws IOException {
+        Announcement leak = new Announcement(0, Neighbor.CUSTOMER, "10.200.0.0/24", "64502 64501 64500");
+        lab.runHopproof("enforcement exempt --prefix " + leak.prefix() + " --comment pending --as 64510");
+        Parallel.runForEach(List.copyOf(networks.values()), network -> {
+            FrrRouter router = (FrrRouter) network.routers.get(0);
+            network.neighbors.setAnnouncements(Stream.concat(announcements.values().stream(), Stream.of(leak))
+                    .toList());
+            router.killBgpDaemonAfterInstallation(leak.prefix());
+            network.neighbors.setAnnouncements(announcements.values());
+            router.recoverBgpDaemon();
+        });
+        // The next comparison is expected to time out.
+        timeout = Duration.ofSeconds(30);
     }
 
     private List<BorderNetwork> listAllNetworks() {
@@ -202,9 +341,17 @@ class DifferentialTest {
             return;
         }
         boolean isLeak = random.nextInt(5) == 0;
+        if (scenario == Scenario.TCP_FORWARDER && neighbor.isLinkLocal()) {
+            // The rejection of a leak with a link-local next hop needs the route to the dummy address.
+            isLeak = false;
+        }
         String prepends = random.nextInt(3) == 0 ? " " + getFirstAsn(neighbor) : "";
-        String statements = random.nextInt(12) == 0 ? Announcement.NO_ADVERTISE : "";
-        if (hasStaleRoutes && routerIndex == 0 && neighbor.ordinal() == number % Neighbor.SHIPPED.size()) {
+        // An "as-set" aggregate would inherit NO_ADVERTISE.
+        String statements =
+                random.nextInt(12) == 0 && scenario != Scenario.AS_SET_AGGREGATE ? Announcement.NO_ADVERTISE : "";
+        if (scenario == Scenario.STALE_ROUTES
+                && routerIndex == 0
+                && neighbor.ordinal() == number % Neighbor.SHIPPED.size()) {
             statements += "bgp_community.add((65535, 6));";
         }
         // Where routes of several ASes tie, MED makes a router's choice depend on their order, even without hopproof.
@@ -274,21 +421,35 @@ class DifferentialTest {
                 .toList();
     }
 
+    /** A neighbor drops an AS_SET that has its own ASN, which only the route server's never is. */
+    private Map<String, String> readComparedState(BorderNetwork network) throws IOException {
+        Map<String, String> state = network.readState();
+        if (scenario == Scenario.AS_SET_AGGREGATE) {
+            List<String> announcedKeys = IntStream.range(0, routerCount)
+                    .mapToObj(index -> SUMMARY_PREFIX + " to " + Neighbor.ROUTE_SERVER.getLinkName(index))
+                    .filter(state::containsKey)
+                    .toList();
+            state.keySet().removeIf(key -> key.startsWith(SUMMARY_PREFIX + " to "));
+            announcedKeys.forEach(key -> state.put(key, "announced"));
+        }
+        return state;
+    }
+
     /** Returns once both networks have every marker and have been equal and unchanged over two reads. */
     private void waitForEqualStates(
             RouterKind kind, List<Announcement> markers, Set<String> ignoredPrefixes, String step) throws IOException {
         List<Map<String, String>> states = new ArrayList<>(List.of(Map.of(), Map.of()));
         try {
-            Polling.waitUntil("equal routes", Namespace.TIMEOUT, () -> {
+            Polling.waitUntil("equal routes", timeout, () -> {
                 Map<String, String> previous = states.get(0);
-                states.set(0, networks.get(kind).readState());
-                states.set(1, references.get(kind).readState());
+                states.set(0, readComparedState(networks.get(kind)));
+                states.set(1, readComparedState(references.get(kind)));
                 states.forEach(state -> state.keySet().removeIf(key -> ignoredPrefixes.contains(key.split(" ", 2)[0])));
                 return states.get(0).equals(states.get(1))
                         && states.get(0).equals(previous)
                         && listMissingMarkers(markers, previous).isEmpty();
             });
-        } catch (IOException timeout) {
+        } catch (IOException e) {
             StateDifference difference = new StateDifference(states.get(0), states.get(1));
             List<String> missingMarkers = listMissingMarkers(markers, states.get(0));
             List<String> keys = Stream.concat(difference.listKeys().stream(), missingMarkers.stream())
@@ -303,7 +464,7 @@ class DifferentialTest {
                                     .formatted(kind, SEED, step, difference, missingMarkers, routes)
                             + networks.get(kind).readDiagnostics(lab, keys)
                             + references.get(kind).readDiagnostics(lab, keys),
-                    timeout);
+                    e);
         }
     }
 }

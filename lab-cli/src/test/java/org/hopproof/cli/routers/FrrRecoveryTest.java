@@ -71,13 +71,7 @@ class FrrRecoveryTest extends BorderNetworkTestBase {
     @Test
     void announcesAnAsSetAggregateThatCoversARejectedPrefix() throws IOException {
         List<String> aggregates = List.of("10.200.0.0/16", "2001:db8:f000::/40");
-        for (String aggregate : aggregates) {
-            configureRouter(
-                    0,
-                    "router bgp 64510",
-                    "address-family " + (aggregate.contains(":") ? "ipv6" : "ipv4") + " unicast",
-                    "aggregate-address " + aggregate + " as-set route-map HOPPROOF-AGGREGATE");
-        }
+        configureAggregates(aggregates, "as-set route-map HOPPROOF-AGGREGATE");
         List<String> validPrefixes = List.of("10.200.1.0/24", "2001:db8:f001::/48");
         List<String> leakedPrefixes = List.of("10.200.2.0/24", "2001:db8:f002::/48");
         announce(validPrefixes, 0, PEER, "64501 64500");
@@ -96,6 +90,70 @@ class FrrRecoveryTest extends BorderNetworkTestBase {
         for (BorderNetwork network : networks) {
             network.waitForNodeRoutes(1, false, markers);
         }
+        expectAggregates(aggregates);
+        waitForExpectedState();
+    }
+
+    @Test
+    void announcesAnAsSetAggregateWithoutItsRouteMapAndKeepsTheLeaksInside() throws IOException {
+        List<String> aggregates = List.of("10.201.0.0/16", "2001:db8:e000::/40");
+        configureRouter(0, "ip prefix-list AGGREGATED permit " + aggregates.get(0) + " le 32");
+        configureRouter(
+                0,
+                "route-map TO-CUSTOMER permit 5",
+                "match ip address prefix-list AGGREGATED",
+                "set tag 5",
+                "on-match next");
+        configureAggregates(aggregates, "as-set");
+        List<String> validPrefixes = List.of("10.201.1.0/24", "2001:db8:e001::/48");
+        List<String> leakedPrefixes = List.of("10.201.2.0/24", "2001:db8:e002::/48");
+        announce(validPrefixes, 0, PEER, "64501 64500");
+        announce(leakedPrefixes, 0, CUSTOMER, LEAK);
+        sendAnnouncements();
+        waitForActions(leakedPrefixes, 0, "would_reject");
+        waitForWarning("HOPPROOF-AGGREGATE", true);
+        // Router 1 sends the node these leaks after the aggregates, so a rejection of those would already have arrived.
+        waitForActions(leakedPrefixes, 1, "rejected");
+        expectAggregates(aggregates);
+        for (String prefix : leakedPrefixes) {
+            expected.put(prefix + " at 0", CUSTOMER.getLinkName(0));
+        }
+        waitForExpectedState();
+
+        configureAggregates(aggregates, "as-set route-map HOPPROOF-AGGREGATE");
+        expectNoRoute(leakedPrefixes);
+        waitForExpectedState();
+        waitForWarning("HOPPROOF-AGGREGATE", false);
+    }
+
+    /** With that mark and a forged AGGREGATOR, a leak would get no verdict. */
+    @Test
+    void marksNoRouteOfALinkLocalNeighborAsOriginated() throws IOException {
+        List<String> prefixes = createPrefixes();
+        announce(prefixes, 0, Neighbor.LINK_LOCAL_PEER, "64504 64500");
+        expectRoute(prefixes, Neighbor.LINK_LOCAL_PEER, "64504 64500");
+        checkRoutes();
+        for (BorderNetwork network : networks) {
+            FrrRouter router = (FrrRouter) network.routers.get(1);
+            String script = router.formatShellScript(
+                    "show bgp ipv4 unicast " + prefixes.get(0), "show bgp ipv6 unicast " + prefixes.get(1));
+            assertThat(router.namespace.runScript(script))
+                    .contains("64510:9234:4")
+                    .doesNotContain("64510:7909:");
+        }
+    }
+
+    private void configureAggregates(List<String> aggregates, String options) throws IOException {
+        for (String aggregate : aggregates) {
+            configureRouter(
+                    0,
+                    "router bgp 64510",
+                    "address-family " + (aggregate.contains(":") ? "ipv6" : "ipv4") + " unicast",
+                    "aggregate-address " + aggregate + " " + options);
+        }
+    }
+
+    private void expectAggregates(List<String> aggregates) {
         for (String aggregate : aggregates) {
             expected.put(aggregate + " at 1", "internal");
             for (int routerIndex = 0; routerIndex < 2; routerIndex++) {
@@ -104,44 +162,6 @@ class FrrRecoveryTest extends BorderNetworkTestBase {
                         "64510 {64500 64501 64502}");
             }
         }
-        waitForExpectedState();
-    }
-
-    @Test
-    void announcesNoRejectionInsideAnAsSetAggregateWhateverTheExportMapSets() throws IOException {
-        String aggregate = "10.201.0.0/16";
-        configureRouter(0, "ip prefix-list AGGREGATED permit " + aggregate + " le 32");
-        configureRouter(
-                0,
-                "route-map TO-CUSTOMER permit 5",
-                "match ip address prefix-list AGGREGATED",
-                "set tag 5",
-                "on-match next");
-        configureRouter(
-                0, "router bgp 64510", "address-family ipv4 unicast", "aggregate-address " + aggregate + " as-set");
-        List<String> validPrefixes = List.of("10.201.1.0/24");
-        List<String> leakedPrefixes = List.of("10.201.2.0/24");
-        announce(validPrefixes, 0, PEER, "64501 64500");
-        expectRoute(validPrefixes, PEER, "64501 64500");
-        checkRoutes();
-        announce(leakedPrefixes, 0, CUSTOMER, LEAK);
-        sendAnnouncements();
-        waitForNodeRoutes(leakedPrefixes);
-        expectNoRoute(leakedPrefixes);
-        // These routes are announced after the rejection would have been.
-        announceValidRoutes();
-        checkRoutes();
-    }
-
-    @Test
-    void installsNoRouteInsideTheNodesSubnet() throws IOException {
-        String nodePrefix = "192.0.2.0/30";
-        announce(List.of(nodePrefix), 0, PEER, "64501 64500");
-        expected.put(nodePrefix + " to " + CUSTOMER.getLinkName(0), "64510 64501 64500");
-        checkRoutes();
-        announceValidRoutes();
-        expected.put(nodePrefix + " at 0", ABSENT);
-        checkRoutes();
     }
 
     /** Runs last, because it leaves sessions disabled. */
@@ -199,8 +219,7 @@ class FrrRecoveryTest extends BorderNetworkTestBase {
     /** Runs configuration commands on one router of each network. */
     private void configureRouter(int routerIndex, String... commands) throws IOException {
         for (BorderNetwork network : networks) {
-            FrrRouter router = (FrrRouter) network.routers.get(routerIndex);
-            router.namespace.runScript(router.formatShellScript("configure", String.join("\n", commands)));
+            ((FrrRouter) network.routers.get(routerIndex)).applyCommands(commands);
         }
     }
 

@@ -178,6 +178,18 @@ final class FrrRouter extends BorderRouter {
         namespace.stopProgram(bgpPid, "KILL");
     }
 
+    /** Kills bgpd as soon as the kernel has a route for the IPv4 {@code prefix}, and so almost always in that second. */
+    void killBgpDaemonAfterInstallation(String prefix) throws IOException {
+        namespace.runScript("timeout %d sh -c 'until ip route show %s | grep -q .; do sleep 0.01; done'; kill -KILL %s"
+                .formatted(Namespace.TIMEOUT.toSeconds(), prefix, bgpPid));
+        namespace.runScript("while grep -qs '^State:.[^Z]' /proc/%s/status; do sleep 0.1; done".formatted(bgpPid));
+    }
+
+    /** Runs configuration commands. */
+    void applyCommands(String... commands) throws IOException {
+        namespace.runScript(formatShellScript("configure", String.join("\n", commands)));
+    }
+
     @Override
     void recoverBgpDaemon() throws IOException {
         // The other routers do not connect to one that is restarting.

@@ -23,6 +23,9 @@ final class Neighbors implements AutoCloseable {
     private final Namespace namespace;
     private int routerCount;
 
+    /** Set before {@link #start}: the peer of router 0 sends an off-link global next hop beside its link-local one. */
+    boolean hasOffLinkNextHop;
+
     Neighbors(Path directory) throws IOException {
         namespace = new Namespace(directory);
     }
@@ -87,10 +90,13 @@ final class Neighbors implements AutoCloseable {
                             && route.getIpVersion() == version)
                     .forEach(route -> text.append(route.formatStaticRoute()));
             text.append("}\n");
+            String options = neighbor.isLinkLocal() && version == 4 ? "extended next hop;" : "";
+            if (hasOffLinkNextHop && routerIndex == 0 && neighbor == Neighbor.PEER && version == 6) {
+                options = "next hop address 2001:db8:99::1;";
+            }
             channels.append(
                     "ipv%1$d { table %2$s_%1$d; import all; export where source = RTS_STATIC; next hop self; %3$s };"
-                            .formatted(
-                                    version, name, neighbor.isLinkLocal() && version == 4 ? "extended next hop;" : ""));
+                            .formatted(version, name, options));
         }
         String address = neighbor.isLinkLocal() ? "fe80::" : "198.51.10" + routerIndex + ".";
         text.append("""

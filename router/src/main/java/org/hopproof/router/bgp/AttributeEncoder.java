@@ -72,6 +72,21 @@ final class AttributeEncoder {
                 : 0;
     }
 
+    /** Returns whether a router of the network has formed {@code route} from other routes, whose ASNs its path lists. */
+    boolean isOwnAggregate(PathAttributes attributes, Update route) {
+        return RouterCommunities.hasProperty(route, asn, RouterCommunities.AGGREGATE_PROPERTY)
+                || (attributes.contains(AttributeType.AGGREGATOR)
+                        && RouterCommunities.hasProperty(route, asn, RouterCommunities.ORIGINATED_PROPERTY)
+                        && attributes.getValue(AttributeType.AGGREGATOR, value).readInt() == asn);
+    }
+
+    /** Returns whether an own aggregate is this router's, has "as-set", and lacks the route map HOPPROOF-AGGREGATE. */
+    boolean inheritsCommunities(PathAttributes attributes, Update aggregate) {
+        return !isReflected(attributes)
+                && !attributes.contains(AttributeType.ATOMIC_AGGREGATE)
+                && !RouterCommunities.hasProperty(aggregate, asn, RouterCommunities.AGGREGATE_PROPERTY);
+    }
+
     /** Returns 0 for a route that the router did not learn over iBGP. */
     int readOriginatorId(ReceivedAttributes received) {
         return (int) readUnsignedInt(parseAttributes(received), AttributeType.ORIGINATOR_ID, 0);
@@ -199,7 +214,7 @@ final class AttributeEncoder {
      * Returns the attributes of a rejection. They copy only the MED of what the neighbor chose, so no
      * route can be built whose rejection is too long or is dropped, and no export policy can announce them.
      */
-    ReceivedAttributes encodeRejection(ReceivedAttributes rejected, byte[] nextHop, int pathHash) {
+    ReceivedAttributes encodeRejection(ReceivedAttributes rejected, byte[] nextHop, int pathHash, int localPreference) {
         PathAttributes attributes = parseAttributes(rejected);
         UpdateWriter.writeAttributeHeader(output.clear(), AttributeType.ORIGIN, 1);
         output.writeByte(0);
@@ -209,7 +224,7 @@ final class AttributeEncoder {
             writeIntAttribute(
                     AttributeType.MULTI_EXIT_DISC, (int) readUnsignedInt(attributes, AttributeType.MULTI_EXIT_DISC, 0));
         }
-        writeIntAttribute(AttributeType.LOCAL_PREF, 0);
+        writeIntAttribute(AttributeType.LOCAL_PREF, localPreference);
         writeIntAttribute(AttributeType.COMMUNITIES, NO_ADVERTISE);
         writeIntAttribute(AttributeType.CLUSTER_LIST, clusterId);
         UpdateWriter.writeAttributeHeader(output, AttributeType.LARGE_COMMUNITY, 2 * 12);

@@ -20,11 +20,12 @@ final class BgpBatch extends MessageBatch {
     /** What decoding depends on. It is fixed once a session that sends candidate routes is established. */
     record SessionState(CandidateRoutes candidates, UpdateEncoding encoding, int maxMessageLength) {}
 
-    /** The kinds of rows. The detail of the two announcements is their position in {@link #attributes}. */
+    /** The kinds of rows. The detail of the three announcements is their position in {@link #attributes}. */
     private static final int WITHDRAWAL = 0;
 
     private static final int EXTERNAL_ROUTE = 1;
     private static final int INTERNAL_ROUTE = 2;
+    private static final int INHERITING_AGGREGATE = 4;
 
     /** Its detail is the hash of the rejected path. */
     private static final int RELAYED_REJECTION = 3;
@@ -124,8 +125,13 @@ final class BgpBatch extends MessageBatch {
     }
 
     private void addAnnouncements(Update route, boolean hasImportToken, AttributeEncoder storedFormEncoder) {
-        boolean isExternal = route.pathLength > 0
-                && !RouterCommunities.hasProperty(route, asn, RouterCommunities.AGGREGATE_PROPERTY);
+        int kind = route.pathLength > 0 ? EXTERNAL_ROUTE : INTERNAL_ROUTE;
+        if (storedFormEncoder.isOwnAggregate(parser.getAttributes(), route)) {
+            kind = storedFormEncoder.inheritsCommunities(parser.getAttributes(), route)
+                    ? INHERITING_AGGREGATE
+                    : INTERNAL_ROUTE;
+        }
+        boolean isExternal = kind == EXTERNAL_ROUTE;
         boolean lacksImportToken = !hasImportToken
                 && isExternal
                 && route.role != Role.ROUTE_SERVER
@@ -144,7 +150,7 @@ final class BgpBatch extends MessageBatch {
                         ? attributes.finishEntry(routes.addContent(route), communityOffset, endOffset, clusterId)
                         : attributes.finishEntry(0, endOffset, endOffset, clusterId);
             }
-            routes.addRow(route, parser.getPathId(), isExternal ? EXTERNAL_ROUTE : INTERNAL_ROUTE, position);
+            routes.addRow(route, parser.getPathId(), kind, position);
         }
     }
 
@@ -175,7 +181,11 @@ final class BgpBatch extends MessageBatch {
                 case RELAYED_REJECTION -> candidates.addRelayedRejection(routes, row, detail);
                 default -> {
                     int attributeId = attributes.addReference(detail, candidates.attributeTable);
-                    candidates.announceRoute(routes, row, attributeId, routes.getKind(row) == EXTERNAL_ROUTE);
+                    int index =
+                            candidates.announceRoute(routes, row, attributeId, routes.getKind(row) == EXTERNAL_ROUTE);
+                    if (routes.getKind(row) == INHERITING_AGGREGATE) {
+                        candidates.inheritingAggregates.addRoute(index);
+                    }
                     candidates.recordClusterId(attributes.getClusterId(detail));
                 }
             }

@@ -149,6 +149,11 @@ final class BgpSession extends RouterConnection {
         if (type == MessageHeader.KEEPALIVE && state != State.OPEN_SENT) {
             if (state == State.OPEN_CONFIRM) {
                 establishSession();
+            } else if (decodingState != null && routerOpen.hasEnhancedRouteRefresh) {
+                Family family = decodingState.candidates().returnedRoutes.onKeepalive();
+                if (family != null) {
+                    requestRefresh(family.getMask());
+                }
             }
         } else if (type == MessageHeader.OPEN && state == State.OPEN_SENT) {
             handleOpen(body);
@@ -245,21 +250,21 @@ final class BgpSession extends RouterConnection {
         }
     }
 
-    void onUpdateApplied() {
-        if (needsRefresh) {
-            requestRefresh();
-        }
-    }
-
     /**
      * A router without graceful restart sends no End-of-RIB, but marks the end of a refresh. The request follows its first
      * UPDATE, because BIRD ignores one that arrives before it has begun to send.
      */
-    private void requestRefresh() {
-        needsRefresh = false;
+    void onUpdateApplied() {
+        if (needsRefresh) {
+            needsRefresh = false;
+            requestRefresh(routerOpen.families);
+        }
+    }
+
+    private void requestRefresh(int families) {
         ByteWriter message = new ByteWriter();
         for (Family family : Family.values()) {
-            if (family.isIn(routerOpen.families)) {
+            if (family.isIn(families)) {
                 RouteRefresh.writeMessage(message, family, RouteRefresh.REQUEST);
             }
         }

@@ -45,6 +45,7 @@ final class CandidateRoutes {
     final AttributeEncoder encoder;
     final ReturnedRoutes returnedRoutes;
     final AttributeTable attributeTable;
+    final InheritingAggregates inheritingAggregates;
     private final int routerId;
     private final RouterConnection connection;
 
@@ -72,8 +73,9 @@ final class CandidateRoutes {
         attributeTable = new AttributeTable(connection);
         this.connection = connection;
         encoder = new AttributeEncoder(asn, routerId);
-        store = new RouteStore(connection, this::handleVerdict);
+        store = new RouteStore(connection, this::handleVerdict, this::readVerifiedRoute);
         prefixes = store.getPrefixes();
+        inheritingAggregates = new InheritingAggregates(prefixes);
         returnedRoutes = new ReturnedRoutes(this, awaitedFamilies, connection);
     }
 
@@ -144,7 +146,7 @@ final class CandidateRoutes {
         store.unwatchRoute(index);
         setVerdictCode(index, RELAYED_REJECTION);
         details[index] = pathHash;
-        returnedRoutes.onRouteChange(index);
+        returnedRoutes.onRelayedRejection(index);
     }
 
     private int addRoute(DecodedRoutes routes, int row, int attributeId) {
@@ -162,14 +164,17 @@ final class CandidateRoutes {
         return index;
     }
 
-    /** Takes over the caller's reference to {@code attributeId}. {@code hasPath} is false for an internal route. */
-    void announceRoute(DecodedRoutes routes, int row, int attributeId, boolean hasPath) {
+    /**
+     * Takes over the caller's reference to {@code attributeId}, and returns the route's index. {@code hasPath} is false
+     * for an internal route.
+     */
+    int announceRoute(DecodedRoutes routes, int row, int attributeId, boolean hasPath) {
         int index = addRoute(routes, row, attributeId);
         if (!hasPath || isRelayedRejection(index)) {
             setVerdictCode(index, NO_VERDICT);
         }
         if (verdictCodes[index] == RouteVerdict.NOT_EVALUATED && !store.isPending(index)) {
-            // A refused route may have exceeded the memory for retries, so a repetition is verified again.
+            // A repetition of a refused route is verified at once, ahead of the retries.
             store.unwatchRoute(index);
         }
         if (hasPath) {
@@ -179,6 +184,7 @@ final class CandidateRoutes {
             store.unwatchRoute(index);
         }
         returnedRoutes.onRouteChange(index);
+        return index;
     }
 
     void withdrawRoute(DecodedRoutes routes, int row) {
@@ -211,6 +217,7 @@ final class CandidateRoutes {
         Update prefix = new Update();
         for (int index : unrefreshedIndices.stream().toArray()) {
             if (hasRouteInFamily(index, family, prefix)) {
+                returnedRoutes.onRouteOmitted(index);
                 withdrawRoute(index);
             }
         }
@@ -228,6 +235,7 @@ final class CandidateRoutes {
     private void setAttributes(int index, int attributeId) {
         if (hasAttributes(index)) {
             attributeTable.removeReference(getAttributeId(index));
+            inheritingAggregates.removeRoute(index);
         }
         attributeNumbers[index] = attributeId + 1;
     }
@@ -310,6 +318,8 @@ final class CandidateRoutes {
                 returnedRoutes.limit.getPrefixCount(),
                 returnedRoutes.limit.isExceeded(),
                 attributeTable.getMissingTokenCount(),
-                clusterId == 0 || clusterId == routerId ? null : NetUtil.intToIpAddress(clusterId));
+                clusterId == 0 || clusterId == routerId ? null : NetUtil.intToIpAddress(clusterId),
+                inheritingAggregates.getFirstPrefix(),
+                returnedRoutes.fibSuppression.isDetected());
     }
 }

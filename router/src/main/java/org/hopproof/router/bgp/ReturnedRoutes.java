@@ -48,6 +48,7 @@ final class ReturnedRoutes {
     private static final int SECOND_REJECTION_BIT = Integer.MIN_VALUE;
 
     final UnroutedPrefixLimit limit;
+    final FibSuppressionDetector fibSuppression = new FibSuppressionDetector();
 
     /** The routes for which the router holds a rejection with {@link NextHops#findSecondRejectionNextHop}. */
     private final BitSet secondRejectionIndices = new BitSet();
@@ -61,6 +62,7 @@ final class ReturnedRoutes {
     private final Update prefix = new Update();
     private @Nullable VerdictSender sender;
     private boolean isSending;
+    private int probeCount;
     private byte[] flags = {};
 
     /** The code that the router holds, below the rank of an external alternative or the path hash of an internal one. */
@@ -103,6 +105,51 @@ final class ReturnedRoutes {
         return (flags[index] & QUEUED) != 0;
     }
 
+    void onRelayedRejection(int firstIndex) {
+        int index = firstIndex;
+        do {
+            fibSuppression.onEcho(index);
+            index = routes.prefixes.getNextIndex(index);
+        } while (index != firstIndex);
+        onRouteChange(firstIndex);
+    }
+
+    /** Handles a route that a route refresh has omitted, although the router has not withdrawn it. */
+    void onRouteOmitted(int index) {
+        if (fibSuppression.detectOmission(index)) {
+            connection.logWarning("the router withholds the updates of a prefix that it has not installed, as with"
+                    + " 'bgp suppress-fib-pending'; prefixes with only rejected routes keep them in this session");
+            enqueueUnroutedPrefixes();
+        }
+    }
+
+    /** Counts a KEEPALIVE, and returns the family whose route refresh the session must request, or null. */
+    @Nullable
+    Family onKeepalive() {
+        fibSuppression.countKeepalive();
+        // With an empty queue, each rejection is current.
+        if (sender != null && sendQueue.isEmpty() && sender.isWritable()) {
+            sendProbe(sender);
+        }
+        int index = fibSuppression.pollOverdueProbe();
+        return index == ABSENT ? null : loadPrefix(index);
+    }
+
+    private Family loadPrefix(int index) {
+        routes.prefixes.readPrefix(index, prefix);
+        return Family.ofIpVersion(prefix.ipVersion);
+    }
+
+    /** Changes the local preference of a rejection, which only ranks it among the others. */
+    private void sendProbe(VerdictSender target) {
+        int index = fibSuppression.startProbe();
+        if (index != ABSENT && routes.isRejected(index)) {
+            probeCount++;
+            writeRejection(index, loadPrefix(index), 1 + probeCount % 2, target);
+            target.flush();
+        }
+    }
+
     void onVerdict(int index, boolean wasRejected) {
         if (sender != null && (sender.isStrict || wasRejected || routes.isRejected(index))) {
             enqueueRoute(index);
@@ -132,7 +179,15 @@ final class ReturnedRoutes {
         if (limit.isExceeded() && isUnrouted(index)) {
             return Action.OVER_LIMIT;
         }
-        return routes.router.isReportOnly() ? Action.WOULD_REJECT : Action.REJECTED;
+        Update route = new Update();
+        routes.prefixes.readPrefix(index, route);
+        return mayReject(route) && !(fibSuppression.isDetected() && isUnrouted(index))
+                ? Action.REJECTED
+                : Action.WOULD_REJECT;
+    }
+
+    private boolean mayReject(Update route) {
+        return !routes.router.isReportOnly() && !routes.inheritingAggregates.coversPrefix(route);
     }
 
     /** Returns whether its rejections leave the prefix of {@code firstIndex} without a route. */
@@ -169,6 +224,7 @@ final class ReturnedRoutes {
         sendQueue.clear();
         secondRejectionIndices.clear();
         deferredPrefixes.clear();
+        fibSuppression.clearRoutes();
         limit.clear();
         sender = newSender;
         refreshedFamilies = 0;
@@ -248,6 +304,9 @@ final class ReturnedRoutes {
             return;
         }
         isSending = true;
+        if (routes.inheritingAggregates.applyChanges()) {
+            enqueueAllRoutes();
+        }
         while (sender != null
                 && sender.isWritable()
                 && (!sendQueue.isEmpty() || isEndOfRibDue() || refreshedFamilies != 0)) {
@@ -281,6 +340,10 @@ final class ReturnedRoutes {
                     + routes.router.getRules().getMaxUnroutedPrefixes()
                     + " prefixes without a route; their routes stay in use");
         }
+        enqueueUnroutedPrefixes();
+    }
+
+    private void enqueueUnroutedPrefixes() {
         for (int index = 0; index < flags.length; index++) {
             if ((flags[index] & UNROUTED) != 0) {
                 enqueueRoute(index);
@@ -293,8 +356,7 @@ final class ReturnedRoutes {
     }
 
     private void sendChanges(int index, VerdictSender target) {
-        routes.prefixes.readPrefix(index, prefix);
-        Family family = Family.ofIpVersion(prefix.ipVersion);
+        Family family = loadPrefix(index);
         if (!target.acceptsFamily(family)) {
             logUnreturnedRoute("the router did not negotiate ADD-PATH receive for its family");
         } else if (target.isStrict && (flags[index] & UNROUTED) == 0 && !hasRejectedSibling(index)) {
@@ -329,7 +391,7 @@ final class ReturnedRoutes {
     private void sendPrefix(int firstIndex, VerdictSender target) {
         boolean wasUnrouted = loadSiblings(firstIndex);
         int rejectedIndex = findRejectedSibling(firstIndex);
-        boolean isEnforced = rejectedIndex != ABSENT && !routes.router.isReportOnly();
+        boolean isEnforced = rejectedIndex != ABSENT && mayReject(prefix);
         List<Alternative> alternatives = List.of();
         if (rejectedIndex != ABSENT) {
             alternatives = target.isStrict ? List.of() : findAlternatives(target);
@@ -338,8 +400,14 @@ final class ReturnedRoutes {
                     return;
                 }
                 flags[rejectedIndex] |= UNROUTED;
-                isEnforced &= limit.addPrefix();
+                isEnforced &= limit.addPrefix() && !fibSuppression.isDetected();
             }
+        }
+        boolean isRejectionSelected = isEnforced && alternatives.isEmpty();
+        if (isRejectionSelected
+                && target.mayBeFrr
+                && (!wasUnrouted || !RouteVerdict.isRejected((byte) returnedStates[rejectedIndex]))) {
+            fibSuppression.addRoute(rejectedIndex);
         }
         if (target.isStrict) {
             for (int position = 0; position < siblings.size(); position++) {
@@ -354,6 +422,9 @@ final class ReturnedRoutes {
         for (int position = 0; position < siblings.size(); position++) {
             int index = siblings.getInt(position);
             deferredPrefixes.removeRoute(index);
+            if (!isRejectionSelected || index != rejectedIndex) {
+                fibSuppression.removeRoute(index);
+            }
             if ((flags[index] & QUEUED) == 0) {
                 releaseRoute(index);
             }
@@ -496,9 +567,7 @@ final class ReturnedRoutes {
         }
         if (target.writeAnnouncement(prefix, routes.prefixes.getPathId(index), (byte) state, entry, attributeLength)) {
             returnedStates[index] = state;
-            if (!RouteVerdict.isRejected((byte) state)) {
-                withdrawSecondRejection(index, target);
-            }
+            withdrawSecondRejection(index, target);
         } else {
             logUnreturnedRoute(
                     attributeLength + " bytes of attributes exceed the message length limit; enable extended messages");
@@ -507,27 +576,33 @@ final class ReturnedRoutes {
     }
 
     private void sendRejection(int index, VerdictSender target) {
-        int code = routes.getVerdictCode(index);
-        if (returnedStates[index] != code) {
-            Family family = Family.ofIpVersion(prefix.ipVersion);
-            byte[] received = routes.getAttributes(index).copyNextHop();
-            ReceivedAttributes rejection =
-                    encodeRejection(index, target.nextHops.getRejectionNextHop(family, received));
-            sendRoute(index, rejection.entry, rejection.getLength(), code, target);
-            byte[] secondNextHop =
-                    target.resolvesRejections ? target.nextHops.findSecondRejectionNextHop(family, received) : null;
-            if (secondNextHop == null) {
-                withdrawSecondRejection(index, target);
-            } else {
-                rejection = encodeRejection(index, secondNextHop);
-                target.writeAnnouncement(prefix, getSecondPathId(index), code, rejection.entry, rejection.getLength());
-                secondRejectionIndices.set(index);
-            }
+        if (returnedStates[index] != routes.getVerdictCode(index)) {
+            writeRejection(index, Family.ofIpVersion(prefix.ipVersion), 0, target);
         }
     }
 
-    private ReceivedAttributes encodeRejection(int index, byte[] nextHop) {
-        return routes.encoder.encodeRejection(routes.getAttributes(index), nextHop, routes.getPathHash(index));
+    /** A rejection is short enough for any message. */
+    private void writeRejection(int index, Family family, int localPreference, VerdictSender target) {
+        int code = routes.getVerdictCode(index);
+        byte[] received = routes.getAttributes(index).copyNextHop();
+        ReceivedAttributes rejection =
+                encodeRejection(index, target.nextHops.getRejectionNextHop(family, received), localPreference);
+        target.writeAnnouncement(
+                prefix, routes.prefixes.getPathId(index), code, rejection.entry, rejection.getLength());
+        returnedStates[index] = code;
+        byte[] secondNextHop = target.mayBeFrr ? target.nextHops.findSecondRejectionNextHop(family, received) : null;
+        if (secondNextHop == null) {
+            withdrawSecondRejection(index, target);
+        } else {
+            rejection = encodeRejection(index, secondNextHop, localPreference);
+            target.writeAnnouncement(prefix, getSecondPathId(index), code, rejection.entry, rejection.getLength());
+            secondRejectionIndices.set(index);
+        }
+    }
+
+    private ReceivedAttributes encodeRejection(int index, byte[] nextHop, int localPreference) {
+        return routes.encoder.encodeRejection(
+                routes.getAttributes(index), nextHop, routes.getPathHash(index), localPreference);
     }
 
     private int getSecondPathId(int index) {
@@ -544,6 +619,7 @@ final class ReturnedRoutes {
     private void sendWithdrawal(int index, VerdictSender target) {
         if (returnedStates[index] != NOT_RETURNED) {
             returnedStates[index] = NOT_RETURNED;
+            fibSuppression.removeRoute(index);
             target.writeWithdrawal(prefix, routes.prefixes.getPathId(index));
             withdrawSecondRejection(index, target);
         }

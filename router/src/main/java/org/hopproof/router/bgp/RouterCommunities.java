@@ -23,6 +23,9 @@ public final class RouterCommunities {
     /** The network originates the route as an aggregate, so its AS path only lists the ASNs of other routes. */
     static final int AGGREGATE_PROPERTY = 7;
 
+    /** An FRR router of the network originates the route, which has an AS path. */
+    static final int ORIGINATED_PROPERTY = 8;
+
     /** The route's global IPv6 next hop is outside the subnets of FRR's eBGP links. */
     static final int OFF_LINK_PROPERTY = 9;
 

@@ -20,8 +20,8 @@ final class VerdictSender {
     /** Whether the session only receives, and so gets every route with its verdict. */
     final boolean isStrict;
 
-    /** Whether the router may be FRR, which selects a rejection only if its next hop resolves. BIRD's filter sets the destination. */
-    final boolean resolvesRejections;
+    /** Whether the router may be FRR, which selects a rejection only if its next hop resolves, and sends it back. */
+    final boolean mayBeFrr;
 
     private final RouterConnection connection;
     private final Channel channel;
@@ -47,7 +47,7 @@ final class VerdictSender {
         channel = connection.getChannel();
         this.nextHops = nextHops;
         isStrict = (routerOpen.addPathSendFamilies & routerOpen.families) == 0;
-        resolvesRejections = routerOpen.hasHostname && !isStrict;
+        mayBeFrr = routerOpen.hasHostname && !isStrict;
         families = routerOpen.families & routerOpen.addPathReceiveFamilies;
         endOfRibFamilies = routerOpen.sendsEndOfRib ? families : 0;
         enhancedRefreshFamilies = routerOpen.hasEnhancedRouteRefresh ? families : 0;

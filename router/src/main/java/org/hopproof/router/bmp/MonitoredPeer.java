@@ -57,7 +57,7 @@ final class MonitoredPeer {
     }
 
     private void createRoutes(Family family) {
-        RouteStore store = new RouteStore(connection, (index, code, leaker, isFirst) -> {});
+        RouteStore store = new RouteStore(connection, (index, code, leaker, isFirst) -> {}, null);
         routesByFamily[family.ordinal()] = store;
         unidentifiedByFamily[family.ordinal()] = new UnidentifiedRoutes(store);
     }

@@ -18,21 +18,6 @@ public final class EnforcementRules {
     public static final EnforcementRules DEFAULT =
             new EnforcementRules(Mode.ENFORCE, Map.of(), DEFAULT_MAX_UNROUTED_PREFIXES, List.of());
 
-    private record PrefixKey(int ipVersion, int length, long high, long low) {
-        /** Returns the prefix of {@code length} bits that covers {@code route}. */
-        static PrefixKey create(Update route, int length) {
-            return new PrefixKey(
-                    route.ipVersion,
-                    length,
-                    maskBits(route.prefixHigh, length),
-                    maskBits(route.prefixLow, length - Long.SIZE));
-        }
-
-        private static long maskBits(long bits, int keptCount) {
-            return keptCount <= 0 ? 0 : keptCount >= Long.SIZE ? bits : bits & -1L << (Long.SIZE - keptCount);
-        }
-    }
-
     private final Mode mode;
     private final Map<String, Mode> routerModes;
     private final int maxUnroutedPrefixes;

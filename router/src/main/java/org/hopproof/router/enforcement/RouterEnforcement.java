@@ -12,6 +12,9 @@ import org.jspecify.annotations.Nullable;
  * @param isOverLimit whether those are so many that they keep their routes
  * @param missingTokenCount the routes from the router's own neighbors that lack this network's import token
  * @param clusterId the router's cluster id if it is not its router id, once it has reflected an iBGP route to the node
+ * @param inheritingAggregate an "as-set" aggregate that a rejection inside it would withdraw, so that it gets none
+ * @param suppressesFibPending whether the router withholds the updates of a prefix that is not installed, so that
+ *     prefixes with only rejected routes keep them
  */
 public record RouterEnforcement(
         String address,
@@ -22,8 +25,10 @@ public record RouterEnforcement(
         int unroutedPrefixCount,
         boolean isOverLimit,
         int missingTokenCount,
-        @Nullable String clusterId) {
+        @Nullable String clusterId,
+        @Nullable String inheritingAggregate,
+        boolean suppressesFibPending) {
     public static RouterEnforcement createEmpty(String address, Mode mode) {
-        return new RouterEnforcement(address, mode, 0, 0, 0, 0, false, 0, null);
+        return new RouterEnforcement(address, mode, 0, 0, 0, 0, false, 0, null, null, false);
     }
 }

@@ -1,8 +1,11 @@
 package org.hopproof.router.session;
 
 import io.netty.channel.EventLoop;
+import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import org.hopproof.core.path.Role;
@@ -70,6 +73,13 @@ final class PartitionSession {
 
         private final RefusedRoutes refusedRoutes =
                 new RefusedRoutes(connection.getContext().memory());
+
+        /** The refused routes that {@link #refusedRoutes} has no memory for, and whose store can read their content. */
+        private final BitSet overflowIds = new BitSet();
+
+        /** The id from which the next retry of {@link #overflowIds} starts, so that a long path holds up no other. */
+        private int nextOverflowId;
+
         private @Nullable VerifierSession session;
         private boolean isInBatch;
         private boolean isRetryScheduled;
@@ -97,15 +107,20 @@ final class PartitionSession {
                         if (words[offset + 1] == WITHDRAWAL) {
                             session.withdraw(words[offset]);
                             refusedRoutes.removeRoute(words[offset]);
+                            overflowIds.clear(words[offset]);
                             continue;
                         }
                         if (words[offset + 1] != loadedOffset) {
                             loadedOffset = words[offset + 1];
                             batch.routes.readContent(loadedOffset, route);
                         }
-                        if (!tryAnnounce(session, words[offset], route)) {
-                            hasDroppedRoute |=
-                                    !refusedRoutes.tryAddRoute(words[offset], batch.routes.copyContent(loadedOffset));
+                        if (!tryAnnounce(session, words[offset], route)
+                                && !refusedRoutes.tryAddRoute(words[offset], batch.routes.copyContent(loadedOffset))) {
+                            if (getStore(words[offset]).contentReader == null) {
+                                hasDroppedRoute = true;
+                            } else {
+                                overflowIds.set(words[offset]);
+                            }
                         }
                     }
                 } finally {
@@ -133,7 +148,7 @@ final class PartitionSession {
         }
 
         private void scheduleRetry(long delayMillis) {
-            if (!isRetryScheduled && !refusedRoutes.isEmpty()) {
+            if (!isRetryScheduled && !(refusedRoutes.isEmpty() && overflowIds.isEmpty())) {
                 isRetryScheduled = true;
                 eventLoop.schedule(this::retryRefusedRoutes, delayMillis, TimeUnit.MILLISECONDS);
             }
@@ -141,6 +156,10 @@ final class PartitionSession {
 
         /** Announces refused routes again, up to the first that is still refused. */
         private void retryRefusedRoutes() {
+            if (refusedRoutes.isEmpty() && !overflowIds.isEmpty()) {
+                requestOverflowContents();
+                return;
+            }
             isRetryScheduled = false;
             if (session == null) {
                 return;
@@ -153,6 +172,36 @@ final class PartitionSession {
                     hasRoom = tryAnnounce(session, routeId, route);
                     if (hasRoom) {
                         refusedRoutes.removeRoute(routeId);
+                    }
+                }
+                returnVerdicts(() -> {});
+                scheduleRetry(hasRoom ? ACCEPTED_RETRY_DELAY_MILLIS : REFUSED_RETRY_DELAY_MILLIS);
+            } catch (RuntimeException e) {
+                connection.executeInSession(() -> connection.handleFailure(e));
+            }
+        }
+
+        private void requestOverflowContents() {
+            int firstId = overflowIds.nextSetBit(nextOverflowId) < 0 ? 0 : nextOverflowId;
+            IntArrayList routeIds = new IntArrayList();
+            for (int routeId = overflowIds.nextSetBit(firstId);
+                    routeId >= 0 && routeIds.size() < MAX_RETRY_ROUTE_COUNT;
+                    routeId = overflowIds.nextSetBit(routeId + 1)) {
+                routeIds.add(routeId);
+            }
+            connection.executeInSession(() -> sendContents(routeIds));
+        }
+
+        /** {@code contentsById} follows every change that was made before it was read, and precedes all later ones. */
+        void retryOverflowRoutes(Int2ObjectMap<Update> contentsById) {
+            isRetryScheduled = false;
+            try {
+                boolean hasRoom = true;
+                for (int routeId : contentsById.keySet()) {
+                    if (hasRoom && session != null && overflowIds.get(routeId)) {
+                        hasRoom = tryAnnounce(session, routeId, contentsById.get(routeId));
+                        overflowIds.set(routeId, !hasRoom);
+                        nextOverflowId = routeId + 1;
                     }
                 }
                 returnVerdicts(() -> {});
@@ -211,6 +260,7 @@ final class PartitionSession {
 
         void close() {
             refusedRoutes.clear();
+            overflowIds.clear();
             if (session != null) {
                 session.close();
             }
@@ -238,6 +288,19 @@ final class PartitionSession {
         isWatchedById[routeId] = false;
         changes.add(routeId);
         changes.add(WITHDRAWAL);
+    }
+
+    /** Hands the worker the contents of those of {@code routeIds} that are still watched. */
+    private void sendContents(IntArrayList routeIds) {
+        Int2ObjectMap<Update> contentsById = new Int2ObjectLinkedOpenHashMap<>();
+        for (int routeId : routeIds) {
+            if (isWatchedById[routeId]) {
+                Update route =
+                        Objects.requireNonNull(getStore(routeId).contentReader).apply(getIndex(routeId));
+                contentsById.put(routeId, route.copy());
+            }
+        }
+        RouterContext.executeTask(eventLoop, () -> worker.retryOverflowRoutes(contentsById));
     }
 
     private RouteStore getStore(int routeId) {

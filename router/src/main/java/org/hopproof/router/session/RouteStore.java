@@ -1,7 +1,9 @@
 package org.hopproof.router.session;
 
 import java.util.Arrays;
+import java.util.function.IntFunction;
 import org.hopproof.core.path.Update;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The routes of one BGP session or one BMP peer, by their {@link PrefixIndex} indices. It spreads them over the
@@ -34,6 +36,9 @@ public final class RouteStore {
     private static final int BYTES_PER_ROUTE =
             PrefixIndex.BYTES_PER_ROUTE + ENTRY_LENGTH * Long.BYTES + Integer.BYTES + 1;
 
+    /** Reads the path and the communities of a watched route by its index; null if the owner does not keep them. */
+    final @Nullable IntFunction<Update> contentReader;
+
     private final PrefixIndex prefixes = new PrefixIndex();
     private final RouterConnection connection;
     private final Listener listener;
@@ -48,7 +53,8 @@ public final class RouteStore {
 
     private long lastContentHash;
 
-    public RouteStore(RouterConnection connection, Listener listener) {
+    public RouteStore(RouterConnection connection, Listener listener, @Nullable IntFunction<Update> contentReader) {
+        this.contentReader = contentReader;
         this.connection = connection;
         this.listener = listener;
         connection.addMemoryUsage(FIXED_BYTES);

@@ -169,22 +169,6 @@ class AlternativesTest extends BgpSessionTestBase {
         assertThat(router.receivedHex).contains("fd007908" + "00".repeat(11) + "07");
     }
 
-    private static String encodeAggregate(String nextHop) {
-        return encodeUpdate(
-                "",
-                ORIGIN
-                        + encodeAttribute(0x40, 2, encodeSegment(2, 7))
-                        + encodeAttribute(0x40, 3, nextHop)
-                        + encodeAttribute(0xC0, 7, encodeInts(ASN, 0x0A000001)),
-                "00000001 10c000");
-    }
-
-    @Test
-    void aRejectionInsideTheRoutersOwnAggregateIsLikeAnyOther() {
-        TestRouter router = establish(ALL, ALL);
-        assertThat(exchange(router, encodeAggregate("c0000008") + LEAK)).containsExactly(REJECTION);
-    }
-
     /** A rejection that depends on another router's routes changes those routes, and so oscillates. */
     @Test
     void aRejectionStaysWhenAnotherFrrRouterSharesTheClusterId() {

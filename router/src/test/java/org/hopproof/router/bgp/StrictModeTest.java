@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.hopproof.formats.bgp.TestMessages.*;
 
 import java.util.List;
+import java.util.stream.IntStream;
 import org.hopproof.core.verdict.Reason;
 import org.hopproof.core.verdict.Result;
 import org.hopproof.core.verdict.Verdict;
@@ -84,5 +85,30 @@ class StrictModeTest extends BgpSessionTestBase {
         assertThat(verdicts.receiveMessages()).containsExactlyInAnyOrder(describeVerdict(1), REJECTION);
         verifier.runTimerTasks();
         assertThat(verifier.announcements).hasSize(2);
+    }
+
+    @Test
+    void refusedRoutesPastTheMemoryForRetriesAreVerifiedOnceThereIsRoom() {
+        int routeCount = 12_000;
+        int[] path = IntStream.rangeClosed(1, 60).toArray();
+        verifier.maxWatchedRouteCount = 0;
+        for (int pathId = 0; pathId < routeCount; pathId++) {
+            candidates.send(encodeUpdate("", encodePath(path), "%08x180a%04x".formatted(pathId, pathId)));
+        }
+        candidates.send(LEAK + ROUTE);
+        verifier.runTimerTasks();
+        int lastId = routeCount - 1;
+        candidates.send(encodeUpdate("%08x180a%04x".formatted(lastId, lastId), "", ""));
+
+        // The room ends among the routes that did not fit in that memory.
+        for (int maxCount : new int[] {routeCount - 1000, Integer.MAX_VALUE}) {
+            verifier.maxWatchedRouteCount = maxCount;
+            for (int retry = 0; retry < 100; retry++) {
+                verifier.runTimerTasks();
+            }
+        }
+        assertThat(verifier.announcements).hasSize(routeCount + 1);
+        reportVerdicts();
+        assertThat(verdicts.receiveMessages()).hasSize(routeCount + 1).contains(describeVerdict(1), REJECTION);
     }
 }

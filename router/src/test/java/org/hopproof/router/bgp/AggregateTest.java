@@ -1,0 +1,70 @@
+package org.hopproof.router.bgp;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.hopproof.formats.bgp.TestMessages.*;
+
+import org.hopproof.router.enforcement.RejectedRoute.Action;
+import org.junit.jupiter.api.Test;
+
+class AggregateTest extends BgpSessionTestBase {
+    /** 192.0.0.0/16, which covers the leak. */
+    private static final String COVERING_PREFIX = "10c000";
+
+    private static final String ORIGINATED = encodeCommunities(ASN, 7909, 8);
+
+    private final TestRouter router = establish(ALL, ALL);
+
+    private static String encodeAggregate(int pathId, String prefix, String furtherAttributes) {
+        return encodeUpdate(
+                "",
+                ORIGIN
+                        + encodeAttribute(0x40, 2, encodeSegment(1, 7, 8))
+                        + encodeAttribute(0x40, 3, "c0000008")
+                        + encodeAttribute(0xC0, 7, encodeInts(ASN, 0x0A000001))
+                        + furtherAttributes,
+                encodeInts(pathId) + prefix);
+    }
+
+    private static String encodeAggregateWithdrawal(int pathId) {
+        return encodeUpdate(encodeInts(pathId) + COVERING_PREFIX, "", "");
+    }
+
+    @Test
+    void aLeakStaysWhileAnAggregateWouldInheritItsRejection() {
+        assertThat(exchange(router, ROUTE + LEAK)).containsExactly(ALTERNATIVE, REJECTION);
+        assertThat(exchange(router, encodeAggregate(1, COVERING_PREFIX, ORIGINATED)))
+                .containsExactly("-6 192.0.2.0/24", "-5 192.0.2.0/24");
+        assertThat(listActions()).containsExactly(Action.WOULD_REJECT);
+        assertThat(state.getStatus().inheritingAggregate()).isEqualTo("192.0.0.0/16");
+        assertThat(exchange(router, encodeAggregateWithdrawal(1) + encodeAggregate(2, COVERING_PREFIX, ORIGINATED)))
+                .isEmpty();
+
+        assertThat(exchange(router, encodeAggregateWithdrawal(2))).containsExactly(ALTERNATIVE, REJECTION);
+        assertThat(state.getStatus().inheritingAggregate()).isNull();
+    }
+
+    @Test
+    void addingTheRouteMapRestoresTheRejection() {
+        assertThat(exchange(router, encodeAggregate(1, COVERING_PREFIX, ORIGINATED) + LEAK))
+                .isEmpty();
+        assertThat(exchange(router, encodeAggregate(1, COVERING_PREFIX, encodeCommunities(ASN, 7909, 7, ASN, 7909, 8))))
+                .containsExactly(REJECTION);
+    }
+
+    @Test
+    void otherAggregatesAreNotVerifiedAndKeepNoLeak() {
+        router.send(encodeAggregate(1, COVERING_PREFIX, REFLECTION + ORIGINATED)
+                + encodeAggregate(2, COVERING_PREFIX, encodeAttribute(0x40, 6, "") + ORIGINATED)
+                + encodeAggregate(3, "10c001", ORIGINATED)
+                + encodeAggregate(4, PREFIX, ORIGINATED));
+        assertThat(verifier.announcements).isEmpty();
+        assertThat(exchange(router, LEAK)).containsExactly(REJECTION);
+    }
+
+    @Test
+    void aRouteThatOnlyLooksLikeAnOwnAggregateIsVerifiedAndKeepsNoLeak() {
+        assertThat(exchange(router, encodeAggregate(1, COVERING_PREFIX, "") + LEAK))
+                .containsExactly(REJECTION);
+        assertThat(verifier.announcements).hasSize(2);
+    }
+}
