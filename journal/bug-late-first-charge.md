@@ -4,10 +4,18 @@ CI found it: `CollusionBenchTest` failed with "the same route spent 12% of a bud
 
 **Cause.** The benchmark read the budget when the verdicts arrived, at most 185 ms after the questions. A question still in flight was charged after the reset, and 12% is one charge of 8.
 
-**Fix.** `RouteCost.compareRounds` compares the charged subjects of both rounds. A subject in both is a repeated charge. One in the second only counts toward the route's first cost, which keeps its limit of two charges.
+**Fix.** `RouteCost.measureRounds` compares the charged subjects of the rounds. A subject in two is a repeated charge. A new one counts toward the route's first cost, which keeps its limit of two charges,
+and a further round must show that it stays free.
 
-A second model reviewed it and found a gap: two charges of one subject after the reset counted as first ones. A late subject now accounts for exactly one charge.
+**Gaps that reviews by other models found.**
 
-**Cost.** A subject that is charged between the first reading and the reset, and again afterwards, counts once. The control still fails both checks.
+- Two charges of one subject after the reset counted as first ones. A late subject now accounts for exactly one charge.
+- A subject that was charged between the first reading and the reset, and again afterwards, counted once. The further round reports a budget that does this at each reset.
+- The check of 72a28ff1 could not see a second charge in the product: the verifiers had cached their answers, and asked nothing after the reset.
+  With a planted defect that forgets paid subjects at a reset, it reported 0%. A colluder now asks about each paid subject, and the same defect gives 25%.
+
+**Limits.** Three quarters of all subjects are free, so in over half of the runs the route has no charge to repeat. Nobody asks again about a subject whose only charge fell between a reading and its reset.
+
+**Cost.** None in the product.
 
 **Test.** `RouteCostTest`.

@@ -82,7 +82,7 @@ final class FlawedProvers implements Provers {
     }
 
     @Override
-    public RouteCost measureRouteCost(int target, int[] verifiers, int[] path) {
+    public RouteCost measureRouteCost(int target, int[] verifiers, int[] path, Set<Integer> paidSubjects) {
         resetBudget(target);
         for (int verifier : verifiers) {
             IntStream.range(1, path.length)
@@ -90,6 +90,7 @@ final class FlawedProvers implements Provers {
                     .map(index -> path[index] == target ? path[index - 1] : path[index])
                     .forEach(subject -> answerQuestion(new LinkQuery(verifier, target, subject)));
         }
+        paidSubjects.forEach(subject -> answerQuestion(new LinkQuery(testbed.getQuerier(0), target, subject)));
         Set<Integer> subjects = Set.copyOf(getAccount(target).queriersBySubject.keySet());
         return new RouteCost(subjects, subjects.size(), 1, GUESS_LIMIT);
     }

@@ -129,7 +129,6 @@ final class InferenceExperiments {
         for (int index = 1; index < path.length; index += 3) {
             path[index] = hub;
         }
-        return RouteCost.compareRounds(
-                provers.measureRouteCost(hub, verifiers, path), provers.measureRouteCost(hub, verifiers, path));
+        return RouteCost.measureRounds(paidSubjects -> provers.measureRouteCost(hub, verifiers, path, paidSubjects));
     }
 }

@@ -145,13 +145,19 @@ final class LabProvers implements Provers {
     }
 
     @Override
-    public RouteCost measureRouteCost(int target, int[] verifiers, int[] path) throws IOException {
+    public RouteCost measureRouteCost(int target, int[] verifiers, int[] path, Set<Integer> paidSubjects)
+            throws IOException {
         resetBudget(target);
         int[] indices = IntStream.of(verifiers).map(testbed.topology::findIndex).toArray();
         traffic.sendUnchecked(new UpdatePlan(testbed.topology, indices, new int[indices.length], (index, update) -> {
             update.role = Role.OBSERVER;
             IntStream.of(path).forEach(update::addAsn);
         }));
+        testbed.client.sendQuestions(
+                paidSubjects.stream()
+                        .map(subject -> createQuestion(new LinkQuery(testbed.getQuerier(0), target, subject)))
+                        .toList(),
+                QuestionClient.DEFAULT_WINDOW);
         BudgetReport report = testbed.readBudget(target);
         return new RouteCost(
                 findChargedSubjects(report),

@@ -2,6 +2,7 @@ package org.hopproof.lab.collusion;
 
 import java.io.IOException;
 import java.util.List;
+import java.util.Set;
 
 /** The provers of a federation, as a coalition observes them: the lab's real ones, or the model that is the control. */
 interface Provers {
@@ -31,8 +32,9 @@ interface Provers {
     void replacePeer(int asn, int removedPeer, int addedPeer) throws IOException;
 
     /**
-     * Resets the budget of {@code target}, and has each of {@code verifiers} verify {@code path} without tokens. Returns
-     * the charges that the budget shows when the verdicts have arrived.
+     * Resets the budget of {@code target}, and has each of {@code verifiers} verify {@code path} without tokens. A
+     * colluder then asks about {@code paidSubjects}, whose answers the verifiers have cached. Returns the charges that the
+     * budget shows afterwards.
      */
-    RouteCost measureRouteCost(int target, int[] verifiers, int[] path) throws IOException;
+    RouteCost measureRouteCost(int target, int[] verifiers, int[] path, Set<Integer> paidSubjects) throws IOException;
 }
