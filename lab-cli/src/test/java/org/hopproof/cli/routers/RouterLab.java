@@ -88,7 +88,7 @@ final class RouterLab implements AutoCloseable {
     String readDiagnostics(List<String> prefixes) throws IOException {
         StringBuilder output = new StringBuilder("\n[node] status and rejected routes\n");
         try {
-            output.append(runHopproof("status --as 64510"));
+            output.append(runHopproof("lab status")).append(runHopproof("status --as 64510"));
             readJsonLines("enforcement routes").stream()
                     .filter(route -> prefixes.contains(route.path("prefix").asText()))
                     .forEach(route -> output.append(route).append('\n'));
@@ -96,7 +96,11 @@ final class RouterLab implements AutoCloseable {
             // Some tests stop the node.
             output.append(e.getMessage());
         }
-        return output + namespace.runDiagnosticScripts("node", List.of("tail -n 40 lab/control/host-*.log"));
+        // If the node has no log sync, these and the process list tell a replica that has exited from a starved one.
+        return output
+                + namespace.runDiagnosticScripts(
+                        "node",
+                        List.of("tail -n 40 lab/control/host-*.log lab/control/log-*.log", "cat /proc/loadavg"));
     }
 
     /** Advances the wall clock of each host of AS64510, which reads the change within moments. */
