@@ -152,7 +152,7 @@ final class Operator {
         Response response = sendRequest("GET", "status", null);
         if (response.status() == 200) {
             history.accept(new Event.VersionRead(
-                    profile.host(), sentMs, getTimeMs(), response.body().has("sealing") ? "0.3.0" : "0.2.0"));
+                    profile.host(), sentMs, getTimeMs(), response.body().has("sealing") ? "0.3.0+" : "0.2.0"));
         }
     }
 
