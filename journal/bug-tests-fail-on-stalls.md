@@ -20,12 +20,13 @@ Another model showed it: with the relays' loops blocked for 250 ms in every 500 
 - `TimingTest` checks it without exceptions in virtual time, on real relays, endpoints and verifiers, with pauses just short of each limit. It also bounds the time of a failover, which no test did.
   Six planted defects must be detected: an early refusal, two spurious lookup timeouts, two slow failovers and an early silence timeout.
 - The tests on real processes accept only the designed outcome, and only if `StallLog` shows a stall at that time, of half the limit that was exceeded; the half allows for its resolution of 10 ms.
-  `BenchTest` needs that much within twice the limit, so short delays throughout a phase do not add up.
+  `BenchTest` records when each lookup fails and each live question is sent, and needs the stall just before that time, within twice the limit.
+  `StandbyLabTest` needs it in one process, within the limit.
   The evidence comes from a thread in each host and relay that reads none of the product's timers. Without a stall the old assertions apply.
 - A stall is time that the machine withheld: an event loop's run-queue delay, a runnable loop that gets no CPU time (steal on a virtual machine), or the monitor's own lateness.
   Computing and blocking do not count, nor does the part of a garbage collection beyond the daemons' target of 20 ms.
 
-**Limits.** A stall excuses all timed-out lookups of its phase of `BenchTest`, however many. A loop that waits for a slow disk is not excused.
+**Limits.** A loop that waits for a slow disk is not excused.
 On a machine that is starved throughout, the evidence is always there, and `TimingTest` alone holds the claims. Its rolling restart has fixed answers in place of provers.
 
 A lab also took a process that another program had stopped for one that it had paused, and left out its counters. It now waits for them.
@@ -34,6 +35,18 @@ A lab also took a process that another program had stopped for one that it had p
 
 **Cost.** `TimingTest` adds about half a minute of one core.
 
-**Test.** `TimingTest`, and `LabTest.countersAwaitAProcessUnlessTheLabHasPausedIt`.
+**Test.** `TimingTest`, `StallsTest`, and `LabTest.countersAwaitAProcessUnlessTheLabHasPausedIt`.
 
-A second model reviewed the result and found it still weaker in two places: in `StandbyLabTest`, delays that are scattered over a second add up to a stall, and in `BenchTest`, one stall excuses all timeouts of its phase.
+## Review
+
+A second model found the first version weaker than 72a28ff1 in two places. A third planted a defect for each, at a load average of 60 to 150 on 32 cores.
+
+| Test | First version | Planted defect | First version's result | Result now |
+|---|---|---|---|---|
+| `StandbyLabTest` | Added the stalls of all processes over a second | A host is down at its first overdue reply; all on 2 cores | Passed, with 413 `unreachable` | Fails |
+| `BenchTest` | One stall excused its whole phase | Every twentieth lookup fails; the relays stop once for 60 ms | Passed | Fails in one of three cases; the machine's own stalls excused the others |
+
+Without a defect, `StandbyLabTest` passes while a host stops for 400 ms in every 1.2 s (25 `unreachable`), and `BenchTest` passes with stops of 60, 150 and 400 ms.
+
+Two attempts failed. The stalls of all processes within 500 ms still excused 257 planted `unreachable`, since some process nearly always waits for a CPU.
+A bound of two live questions for each excused lookup was too tight: 52 lookups led to 107.

@@ -10,6 +10,7 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import org.hopproof.core.BadInputException;
 import org.hopproof.core.policy.Policy;
@@ -20,9 +21,11 @@ import org.hopproof.lab.cluster.LabOptions;
 import org.hopproof.lab.cluster.Polling;
 import org.hopproof.lab.cluster.ProcessKind;
 import org.hopproof.lab.cluster.StallLog;
+import org.hopproof.lab.cluster.Stalls;
 import org.hopproof.lab.topology.Topology;
 import org.hopproof.lab.topology.TopologyGenerator;
 import org.hopproof.relay.link.Timing;
+import org.hopproof.verifier.evaluation.Pipeline;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -37,13 +40,26 @@ class BenchTest {
     private static final IdentityHashMap<PhaseReport, StallLog.Interval> INTERVALS = new IdentityHashMap<>();
 
     private static StallLog stallLog;
+    private static CallLog failedLookups;
+    private static CallLog liveQuestions;
     private static Lab lab;
 
     @BeforeAll
-    static void startLab(@TempDir Path stallDirectory) throws IOException {
+    static void startLab(@TempDir Path stallDirectory, @TempDir Path callDirectory) throws IOException {
         LabOptions options = LabOptions.createLightweight();
         options.hostCount = 2;
         stallLog = StallLog.install(options, stallDirectory);
+        failedLookups = CallLog.install(
+                options,
+                callDirectory,
+                "RelayedLookups",
+                "if (!queue.isUsable()) {",
+                "void completeWithMiss(int sequence, int flags) {");
+        liveQuestions = CallLog.install(
+                options,
+                callDirectory,
+                "RelayedSender",
+                "Reason sendQuestion(Directory directory, int proverIndex, Question question, int tag) {");
         lab = Lab.createTemporary(TOPOLOGY, options);
     }
 
@@ -115,19 +131,43 @@ class BenchTest {
             long missCount = phase.usage().getIncrease(Counter.LOOKUP_MISSES)
                     + phase.usage().getIncrease(Counter.AWAITED_LOOKUPS);
             assertThat(missCount / 2.0 / liveShare.total()).as(phase.name()).isLessThan(MAX_LIVE_SHARE);
+            assertThat(liveQuestions.readCallNanos().count()).isPositive();
+            double limit = MAX_LIVE_SHARE * liveShare.total();
             Polling.waitUntil(
-                    "a stall that explains the live questions of " + phase.name() + ", " + liveShare,
+                    "stalls that explain the failed lookups and the live questions of " + phase.name() + ", "
+                            + liveShare,
                     StallLog.TIMEOUT,
-                    () -> hasStall(ProcessKind.RELAY, interval, Timing.LOOKUP_TIMEOUT_MILLIS)
-                            || hasStall(ProcessKind.HOST, interval, Timing.LINK_TIMEOUT_MILLIS));
+                    // After a failed lookup, a path may ask in further rounds until its deadline.
+                    () -> countUnexplainedCalls(failedLookups, interval, 0) < limit
+                            && countUnexplainedCalls(liveQuestions, interval, Pipeline.TIME_LIMIT_MILLIS) < limit);
         }
     }
 
-    /** Returns whether processes of {@code kind} were stalled for half of {@code timeoutMillis} within twice that timeout. */
-    private static boolean hasStall(ProcessKind kind, StallLog.Interval interval, long timeoutMillis)
+    /**
+     * Counts the calls within {@code interval} that follow no stall by at most {@code maxDelayMillis}. The stall must explain
+     * a lookup's timeout at the relays, or a link's timeout at a host.
+     */
+    private static long countUnexplainedCalls(CallLog log, StallLog.Interval interval, long maxDelayMillis)
             throws IOException {
-        return stallLog.findMaxStallMillis(lab, process -> process.kind() == kind, interval, 2 * timeoutMillis)
-                >= timeoutMillis / 2;
+        Stalls relayStalls = stallLog.readStalls(lab, process -> process.kind() == ProcessKind.RELAY);
+        Stalls hostStalls = stallLog.readStalls(lab, process -> process.kind() == ProcessKind.HOST);
+        return log.readCallNanos()
+                .filter(nanos -> nanos >= interval.startNanos() && nanos <= interval.endNanos())
+                // A stalled host notices a timeout late.
+                .mapToObj(nanos -> createIntervalUntil(
+                        nanos,
+                        maxDelayMillis + hostStalls.sumMillis(createIntervalUntil(nanos, Timing.REPLY_TIMEOUT_MILLIS))))
+                .filter(expiry -> !explainsTimeout(relayStalls, expiry, Timing.LOOKUP_TIMEOUT_MILLIS)
+                        && !explainsTimeout(hostStalls, expiry, Timing.LINK_TIMEOUT_MILLIS))
+                .count();
+    }
+
+    private static boolean explainsTimeout(Stalls stalls, StallLog.Interval expiry, long timeoutMillis) {
+        return stalls.explainsTimeout(expiry, timeoutMillis, 2 * timeoutMillis);
+    }
+
+    private static StallLog.Interval createIntervalUntil(long endNanos, long durationMillis) {
+        return new StallLog.Interval(endNanos - TimeUnit.MILLISECONDS.toNanos(durationMillis), endNanos);
     }
 
     @Test

@@ -381,6 +381,6 @@ class SealedAnswersTest {
         Polling.waitUntil(
                 "a stall that explains a refusal among " + report.getTimeline().countMissesByTime(),
                 StallLog.TIMEOUT,
-                () -> stallLog.sumStallMillis(lab, process -> true, wait) >= MIN_REFUSAL_WAIT_MILLIS / 2);
+                () -> stallLog.readStalls(lab, process -> true).sumMillis(wait) >= MIN_REFUSAL_WAIT_MILLIS / 2);
     }
 }

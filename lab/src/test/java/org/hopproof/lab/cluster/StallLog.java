@@ -8,9 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
@@ -45,31 +43,8 @@ public record StallLog(Path directory) {
         return new StallLog(directory);
     }
 
-    /** Returns the time within {@code interval} for which any live process that {@code filter} accepts was stalled. */
-    public long sumStallMillis(Lab lab, Predicate<ProcessStatus> filter, Interval interval) throws IOException {
-        return sumOverlapMillis(readStalls(lab, filter), interval);
-    }
-
-    /**
-     * Returns the maximum of {@link #sumStallMillis} over the windows of {@code windowMillis} that overlap {@code interval},
-     * so that short delays throughout a long interval do not add up to a timeout.
-     */
-    public long findMaxStallMillis(Lab lab, Predicate<ProcessStatus> filter, Interval interval, long windowMillis)
-            throws IOException {
-        long windowNanos = TimeUnit.MILLISECONDS.toNanos(windowMillis);
-        List<Interval> stalls = readStalls(lab, filter).stream()
-                .filter(stall ->
-                        stall.endNanos > interval.startNanos - windowNanos && stall.startNanos < interval.endNanos)
-                .toList();
-        return stalls.stream()
-                .mapToLong(stall ->
-                        sumOverlapMillis(stalls, new Interval(stall.startNanos, stall.startNanos + windowNanos)))
-                .max()
-                .orElse(0);
-    }
-
-    /** Returns the stalls in the order of their starts. */
-    private List<Interval> readStalls(Lab lab, Predicate<ProcessStatus> filter) throws IOException {
+    /** Returns the stalls of the live processes that {@code filter} accepts. */
+    public Stalls readStalls(Lab lab, Predicate<ProcessStatus> filter) throws IOException {
         List<Interval> stalls = new ArrayList<>();
         for (ProcessStatus process : lab.getProcesses()) {
             Path file = directory.resolve(String.valueOf(process.pid()));
@@ -80,18 +55,6 @@ public record StallLog(Path directory) {
                 }
             }
         }
-        stalls.sort(Comparator.comparingLong(Interval::startNanos));
-        return stalls;
-    }
-
-    private static long sumOverlapMillis(List<Interval> stalls, Interval interval) {
-        long sumNanos = 0;
-        long countedUntilNanos = interval.startNanos;
-        for (Interval stall : stalls) {
-            long endNanos = Math.min(stall.endNanos, interval.endNanos);
-            sumNanos += Math.max(0, endNanos - Math.max(stall.startNanos, countedUntilNanos));
-            countedUntilNanos = Math.max(countedUntilNanos, endNanos);
-        }
-        return TimeUnit.NANOSECONDS.toMillis(sumNanos);
+        return new Stalls(stalls);
     }
 }

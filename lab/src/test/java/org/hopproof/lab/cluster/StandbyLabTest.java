@@ -113,8 +113,20 @@ class StandbyLabTest {
         Polling.waitUntil(
                 "a stall that explains an unreachable network while " + lostHost + " is lost",
                 StallLog.TIMEOUT,
-                () -> stallLog.sumStallMillis(lab, process -> !process.name().equals(lostHost), interval)
-                        >= Timing.SILENCE_TIMEOUT_MILLIS / 2);
+                () -> hasStalledSurvivor(lostHost, interval));
+    }
+
+    /** Each process is judged alone, since on a loaded machine one of several is nearly always waiting for a CPU. */
+    private static boolean hasStalledSurvivor(String lostHost, StallLog.Interval interval) throws IOException {
+        for (ProcessStatus survivor : lab.getProcesses()) {
+            if (survivor.kind() != ProcessKind.LOG
+                    && !survivor.name().equals(lostHost)
+                    && stallLog.readStalls(lab, process -> process.name().equals(survivor.name()))
+                            .explainsTimeout(interval, Timing.SILENCE_TIMEOUT_MILLIS, Timing.SILENCE_TIMEOUT_MILLIS)) {
+                return true;
+            }
+        }
+        return false;
     }
 
     /** {@link Lab#restart} returns early if the host or a majority of the log is stalled by a signal at that moment. */
