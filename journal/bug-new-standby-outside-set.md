@@ -6,4 +6,4 @@ A model's script for [the third host's share](bug-third-host-refills-share.md) f
 - **Fix.** The set lists the excluded hosts, and any host that is in sync adds every other bound one. The committer acknowledges a change only after a sync that shows no bound host outside both lists.
   So a change that does not wait for the new host was on the adding host before the binding.
 - **Cost.** One more list in the store and in a copy. A new standby waits up to 10 s at its start for a host that replies to add it.
-- **Tests.** `InSyncMembershipTest.standbyThatJoinedWithoutItsCommitterGoesOnAlone`, `changeWaitsForAHostThatIsBound…` and `standbyDoesNotAddAnExcludedHost…`.
+- **Tests.** `InSyncMembershipTest.standbyThatJoinedWithoutItsCommitterGoesOnAlone`, `copiesAreIncomplete…` and `standbyDoesNotAddAnExcludedHost…`.

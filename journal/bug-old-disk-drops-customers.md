@@ -9,6 +9,6 @@ It is a documented limit, and it is still open.
   For the 20 s of a change's timeout, that is 4,320 entries a day from each host, in a command that 0.3.0 cannot replay.
 - **Narrowed.** The seed of an automatic epoch [depends on the customers](bug-backup-outdated-by-recommit.md), so a copy that lacks the change opens no later epoch, and is `commitment_lost`. A sealing network has one within 7 days.
   `restore --replace` keeps the later changes of the store that it replaces. With a standby, every acknowledged change is on all hosts of the [in-sync set](in-sync-set.md).
-  The limit then applies to a change that was reported as not replicated, and to an old disk that starts while all other hosts are down.
+  The limit then applies to a change that was reported as not replicated, and to an old disk or [a committer's backup](bug-restored-committer-stays-behind.md) that starts while no host with the change is reachable.
 - **Rejected.** Distrusting the customers after every restore would stop the verdicts of every host that is recovered as the manual says, until the operator repeats a list that the backup has.
 - **Test.** `LostStateTest.onlyHostNoticesThatItsOldDiskLacksAChangeOfCustomers` is expected to fail.

@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import org.hopproof.log.directory.Commands;
 import org.hopproof.log.directory.HostRecord;
@@ -182,6 +183,30 @@ class InSyncMembershipTest extends StandbyTestBase {
                 .join();
 
         assertThat(getLoggedFence()).isGreaterThanOrEqualTo(fence + FenceRaiser.EXCLUSION_INCREMENT);
+    }
+
+    /** The binding follows the copies, and only the sync that precedes the acknowledgement shows it. */
+    @Test
+    void copiesAreIncompleteIfTheirSyncShowsAFurtherHost() throws IOException {
+        TestHost third = fixture.createHost();
+        configureReplication(third);
+        submitRequest(first, SecretsRequest.addHosts(List.of(getRecord(first), getRecord(second), getRecord(third))));
+        first.fenceAppender = commands -> CompletableFuture.failedFuture(new IOException("the fence must stay"));
+        LoggedNetwork beforeBinding = getLogged();
+        fixture.log
+                .appendAll(List.of(Commands.addHost(
+                        beforeBinding.directory(), 1, fixture.networks.get(1).keys(), third.fingerprint, null)))
+                .join();
+        Prover prover = first.getProver(1);
+        InSyncTracker tracker =
+                new InSyncTracker(prover, new FormerHosts(first.dataDirectory), new FenceRaiser(prover));
+        AtomicInteger syncCount = new AtomicInteger();
+        Round round = new Round(null, null, first.fingerprint, 0, 0, null, syncCount::incrementAndGet, null);
+
+        waitUntil(() -> {
+            assertThat(tracker.pollCopies(beforeBinding, round)).isFalse();
+            return syncCount.get() > 1;
+        });
     }
 
     @Test

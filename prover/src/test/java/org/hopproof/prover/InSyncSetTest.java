@@ -311,16 +311,13 @@ class InSyncSetTest extends StandbyTestBase {
     @ValueSource(booleans = {false, true})
     void restartedCommitterExcludesAStandbyThatHoldsAnEarlierPlan(boolean isThirdReachable) throws IOException {
         TestHost third = addStandby();
-        int fence = getLoggedFence();
-        first.stop();
-        first.start();
-        waitUntil(() -> first.getProver(1).getNetwork().inSyncSet().fence() > fence);
+        Path oldDisk = copyDisk(first);
+        // A change follows the raise of the start.
         addCustomer(first, 4).join();
-        byte[] oldStore = first.readStoreFile();
         crashAtExclusion(first, third, false);
         isolateHost(second);
         setPartitioned(!isThirdReachable);
-        first.restartFrom(oldStore);
+        restartOn(first, oldDisk);
         addCustomer(first, 5).join();
         fixture.advanceClock(FRESHNESS_LIMIT);
 
