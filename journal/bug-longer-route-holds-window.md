@@ -18,4 +18,9 @@ Two changes that turn the excess into misses were tried, at 5,000 lookups a seco
 
 The first only moves the limit. The second brings back the collapse under overload. `ThrottledLookupTest` stays a known issue; it treats a miss as free.
 
+**No rule can fix it.** A relay answers lookups from memory as fast as its connection takes them, so only that connection or the relay's CPU can hold it to such a rate.
+A live reply crosses both as well, and is longer than a result: it has a token and the peer fields in place of one key. So a miss yields no further answer, and refusing is right.
+A miss would help only against two relays that both throttle lookups alone on purpose, and those can drop the live questions too. The host also sees nothing that tells
+the test's relays from the overloaded ones of `LookupOverloadTest`, except their rate: in both, pongs wait behind results. Those must cause no miss, so any rule is a threshold on the rate, and the same row returns just above it.
+
 **Test.** `LookupOverloadTest.windowFollowsARouteThatBecomesLongerUnderLoad`, at ten round trips from 20 to 150 ms.

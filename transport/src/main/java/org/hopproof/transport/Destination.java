@@ -34,6 +34,7 @@ final class Destination {
 
     final int hostIndex;
     final AttemptRing attempts = new AttemptRing();
+    final Lateness lateness = new Lateness();
     Peer peer;
 
     /** The height of the directory by which {@link #peer} is current. A reference would keep one old directory for each host. */

@@ -28,8 +28,8 @@ public interface QuestionSender {
     int getRoundTripMillis(Directory directory, int proverIndex);
 
     /**
-     * Returns by how much recent replies took longer than their round trips, on average over all provers, or 0 when
-     * no question is in flight.
+     * Returns by how much recent replies took longer than their round trips, on average over the provers that are
+     * not persistently late, or 0 when no question is in flight.
      */
     int getQueueDelayMillis();
 }

@@ -34,6 +34,12 @@ final class RelayedSender implements QuestionSender {
     /** The most unanswered questions of an event loop to one host. */
     static final int WINDOW_SIZE = 8_192;
 
+    /** The same for all hosts together whose {@link Lateness} is persistent. It is the least admission window. */
+    static final int LATE_WINDOW_SIZE = 256;
+
+    /** A longer delay exceeds every deadline, and the estimate would only take longer to return from it. */
+    private static final int MAX_ADMISSION_DELAY_MILLIS = 200;
+
     private static final int MAX_MESSAGE_LENGTH = 128 * Messages.QUESTION_LENGTH;
     private static final Refusal[] REFUSALS = Refusal.values();
 
@@ -51,6 +57,12 @@ final class RelayedSender implements QuestionSender {
 
     private final QueueDelayEstimator queueDelay = new QueueDelayEstimator();
 
+    /** Like {@link #queueDelay}, without the persistently late hosts. */
+    private final QueueDelayEstimator admissionDelay = new QueueDelayEstimator();
+
+    /** The attempts at persistently late hosts at the last timer, and those that have begun since. */
+    private int lateAttemptCount;
+
     RelayedSender(EndpointLoop loop, PeerTable peers) {
         this.loop = loop;
         this.peers = peers;
@@ -66,9 +78,11 @@ final class RelayedSender implements QuestionSender {
         if (destination == null) {
             return Reason.UNREACHABLE;
         }
-        if (destination.attempts.getSize() >= WINDOW_SIZE) {
+        boolean isLate = destination.lateness.isPersistent(loop.getPassMillis());
+        if (destination.attempts.getSize() >= WINDOW_SIZE || (isLate && lateAttemptCount >= LATE_WINDOW_SIZE)) {
             return Reason.OVERLOADED;
         }
+        lateAttemptCount += isLate ? 1 : 0;
         beginAttempt(destination, pending.addQuestion(question, tag, proverIndex));
         return Reason.NONE;
     }
@@ -81,6 +95,11 @@ final class RelayedSender implements QuestionSender {
 
     @Override
     public int getQueueDelayMillis() {
+        return pending.getIncompleteCount() == 0 ? 0 : admissionDelay.getMillis();
+    }
+
+    /** Like {@link #getQueueDelayMillis}, with the replies of all hosts. */
+    int getReplyDelayMillis() {
         return pending.getIncompleteCount() == 0 ? 0 : queueDelay.getMillis();
     }
 
@@ -380,6 +399,11 @@ final class RelayedSender implements QuestionSender {
             peer.getRelayRoundTrip().requestSample();
         }
         queueDelay.addSample(destination.hostIndex, delayMillis, nowMillis);
+        destination.lateness.addSample(delayMillis, nowMillis);
+        if (!destination.lateness.isPersistent(nowMillis)) {
+            admissionDelay.addSample(
+                    destination.hostIndex, Math.min(delayMillis, MAX_ADMISSION_DELAY_MILLIS), nowMillis);
+        }
     }
 
     /** Ends an attempt. The question fails with it unless another of the prover's hosts can still answer. */
@@ -477,6 +501,16 @@ final class RelayedSender implements QuestionSender {
         });
         if (active.isEmpty()) {
             queueDelay.halveDelay();
+        }
+        lateAttemptCount = 0;
+        boolean areAllLate = true;
+        for (int index = 0; index < active.size(); index++) {
+            boolean isLate = active.get(index).lateness.isPersistent(nowMillis);
+            lateAttemptCount += isLate ? active.get(index).attempts.getSize() : 0;
+            areAllLate &= isLate;
+        }
+        if (areAllLate) {
+            admissionDelay.halveDelay();
         }
         return !active.isEmpty();
     }

@@ -1,0 +1,87 @@
+package org.hopproof.transport;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.hopproof.transport.TransportFixture.answered;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.IntStream;
+import org.hopproof.core.verdict.Reason;
+import org.hopproof.net.Polling;
+import org.hopproof.relay.link.Frames;
+import org.hopproof.transport.TransportFixture.TestHost;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class LateProverTest {
+    private static final int QUERIER = 1;
+    private static final int DELAY_MILLIS = 200;
+
+    /** No other prover is asked, as beside sealed answers. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void lateProversHaveTheirOwnLimitAndLeaveTheAdmissionWindowOpen(int lateCount) throws Exception {
+        ScheduledExecutorService executor = Executors.newSingleThreadScheduledExecutor();
+        try (TransportFixture fixture = new TransportFixture(1)) {
+            TestHost querier = fixture.startHost(QUERIER, 0);
+            int[] provers = IntStream.rangeClosed(2, 1 + lateCount).toArray();
+            for (int prover : provers) {
+                fixture.startHost(prover, 0);
+                querier.warmUp(prover);
+            }
+            querier.filter = (relay, frame) -> {
+                if (frame[Frames.TYPE] != Frames.REPLIES) {
+                    return List.of(frame);
+                }
+                executor.schedule(() -> querier.injectFrames(0, List.of(frame)), DELAY_MILLIS, TimeUnit.MILLISECONDS);
+                return List.of();
+            };
+            AtomicBoolean isIsolated = new AtomicBoolean();
+            Runnable load = () -> {
+                for (int prover : provers) {
+                    boolean isRefused = querier.sendQuestions(QUERIER, prover, new int[20]).stream()
+                            .anyMatch(outcome ->
+                                    outcome.isDone() && outcome.join().reason() == Reason.OVERLOADED);
+                    int delayMillis = CompletableFuture.supplyAsync(
+                                    querier.sender::getQueueDelayMillis, querier.eventLoop)
+                            .join();
+                    isIsolated.compareAndSet(false, isRefused && delayMillis == 0);
+                }
+            };
+            executor.scheduleAtFixedRate(load, 0, 10, TimeUnit.MILLISECONDS);
+
+            Polling.waitUntil(isIsolated::get);
+
+            querier.filter = (relay, frame) -> List.of(frame);
+            querier.eventLoop.submit(executor::shutdown).sync();
+            executor.awaitTermination(60, TimeUnit.SECONDS);
+            Polling.waitUntil(() ->
+                    querier.sendQuestions(QUERIER, provers[0], new int[2 * RelayedSender.LATE_WINDOW_SIZE]).stream()
+                            .map(CompletableFuture::join)
+                            .allMatch(answered(0)::equals));
+        } finally {
+            executor.shutdownNow();
+        }
+    }
+
+    @Test
+    void latenessNeedsASecondOfMostlyLateRepliesAndEndsWithoutThem() {
+        Lateness lateness = new Lateness();
+        for (int millis = 0; millis <= 1_000; millis++) {
+            assertThat(lateness.isPersistent(millis)).isFalse();
+            lateness.addSample(millis % 10 == 5 ? 0 : DELAY_MILLIS, millis);
+        }
+
+        assertThat(lateness.isPersistent(1_000)).isTrue();
+        assertThat(lateness.isPersistent(2_001)).isFalse();
+        for (int millis = 1_001; millis <= 1_016; millis++) {
+            lateness.addSample(0, millis);
+        }
+        assertThat(lateness.isPersistent(1_016)).isFalse();
+    }
+}
