@@ -25,6 +25,7 @@ import org.hopproof.prover.budget.BudgetState;
 import org.hopproof.prover.budget.BudgetStateStore;
 import org.hopproof.prover.budget.HostCheckpoint;
 import org.hopproof.prover.budget.LedgerImport;
+import org.hopproof.prover.replication.Generations;
 import org.hopproof.prover.store.NodeStore;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -209,8 +210,14 @@ final class BudgetOpener {
                 importAccount(group, asn, imported, movingAsns.contains(asn), directory);
             }
         }
+        // A later move compares its backup with this host alone. The time in seconds exceeds both numbers of the erased
+        // hosts.
+        long minCheckpoint = revokedAsns.isEmpty() ? 0 : Generations.computeGeneration(clock.getWallMillis()) + 1;
         settingsCoordinator.setBudgets(
-                group, directory, requestedMoves.stream().map(Move::asn).toList(), revokedAsns);
+                group, directory, requestedMoves.stream().map(Move::asn).toList(), revokedAsns, minCheckpoint);
+        if (minCheckpoint > 0) {
+            group.raiseCheckpoint(minCheckpoint);
+        }
         moves.addAll(requestedMoves);
         followDepartures(directory, group);
         budgets = group;

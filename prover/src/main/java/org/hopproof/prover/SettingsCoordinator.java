@@ -77,8 +77,14 @@ public final class SettingsCoordinator {
     /**
      * @param movingAsns the networks that this host is about to take over from their hosts in {@code directory}
      * @param revokedAsns those that it is about to take over from hosts that a revocation has erased
+     * @param minGeneration at least that of those hosts
      */
-    void setBudgets(BudgetGroup newBudgets, Directory directory, List<Integer> movingAsns, List<Integer> revokedAsns) {
+    void setBudgets(
+            BudgetGroup newBudgets,
+            Directory directory,
+            List<Integer> movingAsns,
+            List<Integer> revokedAsns,
+            long minGeneration) {
         SharedSettings known;
         synchronized (this) {
             budgets = newBudgets;
@@ -92,7 +98,7 @@ public final class SettingsCoordinator {
             requestedGeneration = ownStartGeneration;
             startGeneration = movingAsns.stream()
                     .flatMap(asn -> startGenerations.getOrDefault(asn, Map.of()).values().stream())
-                    .reduce(requestedGeneration, Math::max);
+                    .reduce(Math.max(requestedGeneration, minGeneration), Math::max);
             known = settings;
         }
         if (known != null) {
@@ -132,6 +138,11 @@ public final class SettingsCoordinator {
         }
         known.addListener(asn -> requestCheckpoint());
         requestCheckpoint();
+    }
+
+    /** Returns false if a revocation has erased the hosts of a moving network, so that no copy is known to be current. */
+    boolean isVerifiable(int asn) {
+        return !unverifiableAsns.contains(asn);
     }
 
     private static void warnOfLoss() {

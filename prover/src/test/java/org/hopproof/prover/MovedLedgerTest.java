@@ -157,7 +157,7 @@ class MovedLedgerTest extends ProverTestBase {
         payCharge(host, 0);
     }
 
-    private static void payCharge(TestHost host, int subjectIndex) {
+    static void payCharge(TestHost host, int subjectIndex) {
         int subject = IntStream.range(10, 500)
                 .filter(getBudget(host).getState()::isChargeable)
                 .skip(subjectIndex)

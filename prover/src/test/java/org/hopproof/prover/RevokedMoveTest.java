@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.hopproof.prover.ProverFixture.withProviders;
 
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.List;
 import org.hopproof.log.directory.Commands;
 import org.hopproof.net.FileTrees;
@@ -11,32 +12,46 @@ import org.hopproof.prover.ProverFixture.TestHost;
 import org.hopproof.prover.budget.BudgetReport.Status;
 import org.hopproof.prover.store.NodeStore;
 import org.hopproof.prover.store.SecretsRequest;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A revocation erases the hosts with whose checkpoints a move compares its ledger and enforcement settings. */
 class RevokedMoveTest extends StandbyTestBase {
-    @Test
-    void moveAfterASecondAdmissionTrustsNeitherLedgerNorSettings() throws IOException {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void moveAfterASecondAdmissionTrustsNeitherLedgerNorSettings(boolean isRepeated) throws IOException {
         submitRequest(first, SecretsRequest.removeHost(second.fingerprint));
         second.stop();
-        first.stop();
-        TestHost moved = fixture.createHost();
-        FileTrees.copySecret(first.dataDirectory, moved.dataDirectory);
-        configureReplication(moved);
-        first.start();
-        MovedLedgerTest.payCharge(first);
+        Path backup = copyDisk(first);
+        MovedLedgerTest.payCharge(first, 0);
+        MovedLedgerTest.payCharge(first, 1);
+        Path laterBackup = copyDisk(first);
+        MovedLedgerTest.payCharge(first, 2);
         first.stop();
         fixture.log
                 .appendAll(List.of(Commands.revoke(fixture.log.getDirectory(), fixture.log.getFederationKey(), 1)))
                 .join();
         fixture.admitNetworks(1);
+        TestHost moved = moveFrom(backup);
+        if (isRepeated) {
+            moved.group.findBudgets().repeatCheckpoint().join();
+            moved.stop();
+            moved = moveFrom(laterBackup);
+        }
+
+        assertThat(moved.getProver(1).getBudget().createReport().parseStatus()).isEqualTo(Status.LEDGER_LOST);
+        assertThat(moved.replication.sharedSettings().isLost(1)).isTrue();
+    }
+
+    private TestHost moveFrom(Path backup) throws IOException {
+        TestHost moved = fixture.createHost();
+        FileTrees.copySecret(backup, moved.dataDirectory);
+        configureReplication(moved);
         try (NodeStore store = NodeStore.open(moved.dataDirectory)) {
             store.setMoveRequested(List.of(1), true);
         }
         moved.start();
         moved.getProver(1).setPolicy(withProviders(1, 2)).join();
-
-        assertThat(moved.getProver(1).getBudget().createReport().parseStatus()).isEqualTo(Status.LEDGER_LOST);
-        assertThat(moved.replication.sharedSettings().isLost(1)).isTrue();
+        return moved;
     }
 }

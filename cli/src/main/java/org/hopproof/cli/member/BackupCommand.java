@@ -30,6 +30,7 @@ import picocli.CommandLine.Option;
         description = "Saves a node's keys, policy and configuration to one encrypted file. The node may be running.")
 public final class BackupCommand implements Callable<Integer> {
     static final String CONFIG_ROLE = "config";
+    static final String REPLACED_KEY_ROLE = "replaced_host_key";
 
     private record Report(String output, int networkCount, String passphraseFile, boolean isNewPassphrase) {}
 
@@ -88,6 +89,7 @@ public final class BackupCommand implements Callable<Integer> {
         Set<Integer> asns = networks.stream().map(StoredNetwork::asn).collect(Collectors.toSet());
         Map<String, Path> settingFiles = new HashMap<>(files.mapSettingFiles());
         settingFiles.put(CONFIG_ROLE, config.getFile());
+        settingFiles.put(REPLACED_KEY_ROLE, files.getReplacedKeyFile());
         return new Backup(
                 isWholeHost ? Files.readAllBytes(files.getHostKeyFile()) : null,
                 networks,

@@ -145,7 +145,7 @@ public final class MoveCommand implements Callable<Integer> {
         return index >= 0 && directory.isHostedBy(index, directory.findHostIndex(host));
     }
 
-    /** A host that runs or is about to run some networks leaves those of other hosts alone. Any other host takes all. */
+    /** A host that runs or is about to run some networks leaves alone those of other hosts, and those whose hosts a revocation has erased. Any other host takes all. */
     private List<StoredNetwork> omitDeparted(
             List<StoredNetwork> networks, Directory directory, @Nullable Fingerprint ownKey, Set<Integer> movingAsns) {
         if (ownKey == null && movingAsns.isEmpty()) {
@@ -157,12 +157,15 @@ public final class MoveCommand implements Callable<Integer> {
             int index = directory.findIndex(asn);
             if (movingAsns.contains(asn)
                     || index < 0
-                    || directory.getCommitterIndex(index) < 0
+                    || (directory.getCommitterIndex(index) < 0 && directory.getLastEpoch(index) == 0)
                     || (ownKey != null && isHostedBy(directory, asn, ownKey))) {
                 selected.add(network);
             } else {
-                report.printProgress(Asn.format(asn) + " stays on its other host; 'hopproof move --as "
-                        + Asn.toLong(asn) + "' takes it over.");
+                report.printProgress(Asn.format(asn)
+                        + (directory.getCommitterIndex(index) < 0
+                                ? " was revoked, and may have another host"
+                                : " stays on its other host")
+                        + "; 'hopproof move --as " + Asn.toLong(asn) + "' takes it over.");
             }
         }
         return selected;

@@ -25,6 +25,7 @@ import org.hopproof.net.Fingerprint;
 import org.hopproof.net.Identity;
 import org.hopproof.prover.ProverGroup;
 import org.hopproof.prover.replication.AdmissionFile;
+import org.hopproof.prover.replication.MoveFile;
 import org.hopproof.prover.replication.RejoinFile;
 import org.hopproof.prover.store.Access;
 import org.hopproof.prover.store.DataDirectoryLock;
@@ -84,6 +85,11 @@ record NodeFiles(NodeConfig config) {
                 "federation", getFederationFile(),
                 "router", getProfileFile(Access.ROUTER),
                 "operator", getProfileFile(Access.OPERATOR));
+    }
+
+    /** See {@link MoveFile}. */
+    Path getReplacedKeyFile() {
+        return getDataDirectory().resolve(MoveFile.FILE_NAME);
     }
 
     Fingerprint loadFingerprint() throws IOException {

@@ -1,6 +1,7 @@
 package org.hopproof.cli.member;
 
 import java.io.IOException;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -18,6 +19,7 @@ import org.hopproof.daemon.NodeConfig;
 import org.hopproof.gateway.client.ClientProfile;
 import org.hopproof.net.Clock;
 import org.hopproof.net.DurableFiles;
+import org.hopproof.net.Fingerprint;
 import org.hopproof.net.Identity;
 import org.hopproof.prover.ProverGroup;
 import org.hopproof.prover.budget.BudgetGroup;
@@ -141,6 +143,8 @@ final class Restoration {
         if (continuesMove && backup.hostKey() != null) {
             MoveFile.saveKey(files.getDataDirectory(), loadSavedIdentity(unpacked), backup.networks());
         }
+        // The backup is of an unfinished move, whose standbys accept only the key from before it.
+        writeIfMissing(files.getReplacedKeyFile(), backup.files().get(BackupCommand.REPLACED_KEY_ROLE));
         writeAdmissionIfMissing(restored.networks());
         for (StoredNetwork saved : backup.networks()) {
             if (savedLimits != null && !isForeign(saved, previous, hasOtherKey)) {
@@ -151,10 +155,14 @@ final class Restoration {
         if (!hasOtherKey || restored.movingAsns().containsAll(asns)) {
             return List.of();
         }
+        Fingerprint host = files.loadFingerprint();
         // Without --as, 'move' replaces the key under which the other networks run.
         return backup.hostKey() != null && !hasOtherNetworks && !continuesMove
                 ? List.of("hopproof move")
-                : asns.stream()
+                : backup.networks().stream()
+                        // A move would stop the other hosts of a network that this one runs already.
+                        .filter(saved -> saved.secrets().findHostPosition(host) < 0)
+                        .map(StoredNetwork::asn)
                         .filter(asn -> !restored.movingAsns().contains(asn))
                         .sorted()
                         .map(asn -> "hopproof move --as " + Asn.toLong(asn))
@@ -214,7 +222,10 @@ final class Restoration {
     }
 
     private StoreContent readStore(boolean isReplacing) throws IOException {
-        if (isReplacing && (hasReadError(NodeStore.FILE_NAME) || hasReadError(NodeStore.JOURNAL_NAME))) {
+        Path dataDirectory = files.getDataDirectory();
+        if (isReplacing
+                && (hasReadError(dataDirectory.resolve(NodeStore.FILE_NAME))
+                        || hasReadError(dataDirectory.resolve(NodeStore.JOURNAL_NAME)))) {
             return skipUnreadableStore();
         }
         try (NodeStore store = files.openStore()) {
@@ -234,9 +245,19 @@ final class Restoration {
         }
     }
 
-    private boolean hasReadError(String fileName) throws IOException {
-        Path file = files.getDataDirectory().resolve(fileName);
-        return Files.exists(file) && RestoreTransaction.readIntactFile(file) == null;
+    /** {@code path} is a file, a directory or missing. */
+    private static boolean hasReadError(Path path) throws IOException {
+        if (!Files.isDirectory(path)) {
+            return Files.exists(path) && RestoreTransaction.readIntactFile(path) == null;
+        }
+        try (DirectoryStream<Path> children = Files.newDirectoryStream(path)) {
+            for (Path child : children) {
+                if (hasReadError(child)) {
+                    return true;
+                }
+            }
+        }
+        return false;
     }
 
     private StoreContent skipUnreadableStore() {
@@ -249,6 +270,7 @@ final class Restoration {
             RestoreTransaction.deletePath(files.getLedgerDirectory());
             RestoreTransaction.deletePath(files.config().resolvePath(RejoinFile.FILE_NAME));
             RestoreTransaction.deletePath(files.getHostKeyFile());
+            RestoreTransaction.deletePath(files.getReplacedKeyFile());
         }
         for (Map.Entry<String, Path> file : files.mapSettingFiles().entrySet()) {
             // The node keeps the federation file current.
@@ -310,11 +332,12 @@ final class Restoration {
         }
     }
 
-    /** Keeps this host's own ledger unless the backup's has a later checkpoint. */
+    /** Keeps this host's own ledger unless it is unreadable, or the backup's has a later checkpoint. */
     private void restoreLedger(Path restored) throws IOException {
         Path ledgerDirectory = files.getLedgerDirectory();
         if (Files.exists(restored)
                 && (!Files.exists(ledgerDirectory)
+                        || hasReadError(ledgerDirectory)
                         || BudgetGroup.readCheckpoint(ledgerDirectory) < BudgetGroup.readCheckpoint(restored))) {
             needsArchive |= Files.exists(ledgerDirectory);
             RestoreTransaction.mirrorPath(restored, ledgerDirectory);

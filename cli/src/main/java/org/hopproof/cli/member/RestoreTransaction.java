@@ -44,6 +44,7 @@ final class RestoreTransaction {
                 dataDirectory.resolve(NodeStore.JOURNAL_NAME),
                 dataDirectory.resolve(SharedSettings.FILE_NAME),
                 files.getHostKeyFile(),
+                files.getReplacedKeyFile(),
                 files.getLedgerDirectory(),
                 files.config().resolvePath(RejoinFile.FILE_NAME),
                 files.getProfileFile(Access.ROUTER),

@@ -100,6 +100,17 @@ class BackupContentTest extends RestoreTestBase {
         assertThat(NodeConfig.load(getConfig(oldDisk)).budget).isEqualTo(new BudgetSettings(0, 12, 0, 2));
     }
 
+    /** Without that key, the move would stop the standbys and not fetch their last changes. */
+    @Test
+    void aBackupOfAnUnfinishedMoveHasTheKeyThatTheStandbysAccept() throws IOException {
+        addStandby();
+        runCommand(new MoveCommand(), "--config", getConfig(nodeDirectory));
+        saveBackup();
+
+        Path keyFile = Path.of("data/replaced-host.pem");
+        assertThat(restoreOnAnotherMachine().resolve(keyFile)).hasSameBinaryContentAs(nodeDirectory.resolve(keyFile));
+    }
+
     @Test
     void aNewerBackupContinuesAnUnfinishedMove() throws IOException {
         Prover prover = startNode(nodeDirectory);

@@ -12,6 +12,7 @@ import org.hopproof.core.policy.Policy;
 import org.hopproof.daemon.NodeConfig;
 import org.hopproof.prover.Prover;
 import org.hopproof.prover.ProverStatus;
+import org.hopproof.prover.budget.BudgetReport;
 import org.hopproof.prover.store.NodeStore;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -74,6 +75,29 @@ class RestoreReplaceTest extends RestoreTestBase {
         assertThat(configFile)
                 .content()
                 .isEqualTo(text + "disclosure_limit = 5\nguess_limit = 32 # raised for a test\n");
+    }
+
+    @Test
+    void replacesALedgerWhoseReadsFail() throws IOException {
+        startNode(nodeDirectory).setPolicy(POLICY).join();
+        stopNodes();
+        saveBackup();
+        Path snapshotFile = nodeDirectory.resolve("data/ledger/ledger.snapshot");
+        Files.delete(snapshotFile);
+        Files.createSymbolicLink(snapshotFile, UNREADABLE_FILE);
+
+        restoreBackup(nodeDirectory, "--replace");
+
+        assertThat(startNode(nodeDirectory).getBudget().createReport().parseStatus())
+                .isEqualTo(BudgetReport.Status.OPEN);
+    }
+
+    @Test
+    void advisesNoMoveToAHostThatTheNetworkLists() throws IOException {
+        addStandby();
+        saveNetworkBackup();
+
+        assertThat(restoreBackup(nodeDirectory, "--replace")).doesNotContain("hopproof move");
     }
 
     @Test

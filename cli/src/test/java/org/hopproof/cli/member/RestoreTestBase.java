@@ -11,9 +11,13 @@ import java.util.Set;
 import java.util.stream.Stream;
 import org.hopproof.core.crypto.Sha256;
 import org.hopproof.daemon.NodeConfig;
+import org.hopproof.log.directory.HostRecord;
+import org.hopproof.net.Address;
+import org.hopproof.net.Identity;
 import org.hopproof.prover.budget.BudgetSettings;
 import org.hopproof.prover.store.Database;
 import org.hopproof.prover.store.NodeStore;
+import org.hopproof.prover.store.StoredNetwork;
 
 /** Restores backups, and compares the files of nodes. */
 abstract class RestoreTestBase extends MemberTestBase {
@@ -64,6 +68,18 @@ abstract class RestoreTestBase extends MemberTestBase {
         NodeConfig config = NodeConfig.load(getConfig(directory));
         config.budget = limits;
         config.save(getConfig(directory));
+    }
+
+    /** Lists the node and one standby in the network's stored secrets. */
+    void addStandby() throws IOException {
+        NodeFiles files = NodeFiles.load(getConfig(nodeDirectory));
+        List<HostRecord> hosts = List.of(
+                new HostRecord(new Address("127.0.0.1", 1), files.loadFingerprint()),
+                new HostRecord(new Address("127.0.0.1", 2), Identity.generate().getFingerprint()));
+        try (NodeStore store = files.openStore()) {
+            StoredNetwork network = store.loadNetwork(ASN);
+            store.saveNetworks(List.of(network.withSecrets(network.secrets().withHosts(hosts), null)));
+        }
     }
 
     void saveNetworkBackup() {

@@ -10,12 +10,13 @@ import java.util.List;
 import java.util.Map;
 import org.hopproof.daemon.NodeConfig;
 import org.hopproof.log.directory.Admission;
+import org.hopproof.log.directory.Commands;
 import org.hopproof.net.Fingerprint;
 import org.hopproof.prover.budget.BudgetSettings;
 import org.hopproof.prover.store.NodeStore;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Restores and moves on a host of two networks. */
 class SharedHostTest extends RestoreTestBase {
@@ -53,14 +54,18 @@ class SharedHostTest extends RestoreTestBase {
     }
 
     @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void rotatingTheHostKeyLeavesADepartedNetwork(boolean isKeyDamaged) throws IOException {
+    @CsvSource({"false, false", "true, false", "false, true"})
+    void rotatingTheHostKeyLeavesADepartedNetwork(boolean isKeyDamaged, boolean isRevoked) throws IOException {
         Path shared = root.resolve("other");
         runInit("--as", OTHER_ASN, "--directory", shared);
         log.admit(List.of(Admission.load(shared.resolve("admission.json"))));
         startNode(shared);
-        startNode(nodeDirectory);
+        startNode(nodeDirectory).setPolicy(POLICY).join();
         stopNodes();
+        if (isRevoked) {
+            log.appendAll(List.of(Commands.revoke(log.getDirectory(), log.getFederationKey(), ASN)))
+                    .join();
+        }
         saveNetworkBackup();
         restoreBackup(shared);
         if (isKeyDamaged) {

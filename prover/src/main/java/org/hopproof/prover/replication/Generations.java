@@ -10,7 +10,7 @@ import org.hopproof.prover.replication.SharedSettings.Entry;
  * in seconds. A host's <b>marker</b> says that the entries include all that the host had at a generation. Markers are
  * entries themselves, so backups carry them, and version 0.3.0 stores and forwards them without reading them.
  */
-final class Generations {
+public final class Generations {
     private static final String MARKER_KEY_PREFIX = "host-generation/";
 
     /** The time of generation 0. */
@@ -23,15 +23,15 @@ final class Generations {
         return START_MILLIS + generation * 1000;
     }
 
-    private static long computeGeneration(Entry entry) {
-        return Math.min(Integer.MAX_VALUE, (entry.changedMillis() - START_MILLIS) / 1000);
+    public static long computeGeneration(long wallMillis) {
+        return Math.min(Integer.MAX_VALUE, (wallMillis - START_MILLIS) / 1000);
     }
 
     /** Returns the generation of the latest of {@code entries} that is not a marker, or 0. */
     static long computeLatestGeneration(Map<String, Entry> entries) {
         return entries.entrySet().stream()
                 .filter(entry -> !isMarker(entry.getKey()))
-                .mapToLong(entry -> computeGeneration(entry.getValue()))
+                .mapToLong(entry -> computeGeneration(entry.getValue().changedMillis()))
                 .reduce(0, Math::max);
     }
 
@@ -46,6 +46,6 @@ final class Generations {
     /** Returns 0 if {@code entries} have no marker of {@code host}. */
     static long readMarker(Map<String, Entry> entries, Fingerprint host) {
         Entry marker = entries.get(MARKER_KEY_PREFIX + host);
-        return marker == null ? 0 : computeGeneration(marker);
+        return marker == null ? 0 : computeGeneration(marker.changedMillis());
     }
 }
