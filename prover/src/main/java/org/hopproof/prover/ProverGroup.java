@@ -163,6 +163,7 @@ public final class ProverGroup implements QuestionHandler, Closeable {
     /** Connects to the other hosts of the networks, now and whenever a standby is added. Call it once. */
     public void startReplication(Replicator.Settings settings) throws IOException {
         settingsCoordinator.setSettings(settings.sharedSettings());
+        formerHosts.scheduleSettingsFetch(settings, settingsCoordinator::getMovingNetworks);
         replicator = new Replicator(settings, partnerTable, new LocalNetworks(), store, mirror);
     }
 

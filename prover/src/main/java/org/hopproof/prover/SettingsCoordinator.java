@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
@@ -19,6 +20,7 @@ import org.hopproof.prover.budget.HostCheckpoint;
 import org.hopproof.prover.replication.Partner;
 import org.hopproof.prover.replication.PartnerTable;
 import org.hopproof.prover.replication.SharedSettings;
+import org.hopproof.prover.store.StoredNetwork;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -47,6 +49,7 @@ public final class SettingsCoordinator {
     /** The networks whose settings no generation in the log can confirm. */
     private volatile List<Integer> unverifiableAsns = List.of();
 
+    private volatile List<StoredNetwork> movingNetworks = List.of();
     private volatile long ownStartGeneration;
 
     /** The latest of this host and of those that it replaces. */
@@ -89,6 +92,11 @@ public final class SettingsCoordinator {
         synchronized (this) {
             budgets = newBudgets;
             unverifiableAsns = revokedAsns;
+            Set<Integer> moving = Set.copyOf(movingAsns);
+            movingNetworks = provers.stream()
+                    .map(Prover::getNetwork)
+                    .filter(network -> moving.contains(network.asn()))
+                    .toList();
             startGenerations = provers.stream()
                     .collect(Collectors.toMap(Prover::getAsn, prover -> readGenerations(prover, directory)));
             partnerTable
@@ -140,9 +148,9 @@ public final class SettingsCoordinator {
         requestCheckpoint();
     }
 
-    /** Returns false if a revocation has erased the hosts of a moving network, so that no copy is known to be current. */
-    boolean isVerifiable(int asn) {
-        return !unverifiableAsns.contains(asn);
+    /** Returns the networks that the log bound to other hosts at the start and that move here, as they were stored then. */
+    List<StoredNetwork> getMovingNetworks() {
+        return movingNetworks;
     }
 
     private static void warnOfLoss() {

@@ -22,7 +22,9 @@ import org.hopproof.log.wire.RpcClient;
 import org.hopproof.log.wire.RpcServer;
 import org.hopproof.net.Clock;
 import org.hopproof.net.Environment;
+import org.hopproof.net.FileTrees;
 import org.hopproof.net.Transport;
+import org.hopproof.prover.ProverFixture.TestHost;
 import org.hopproof.prover.replication.MoveFile;
 import org.hopproof.prover.replication.SharedSettings;
 import org.hopproof.prover.store.NodeStore;
@@ -32,6 +34,119 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class MoveFileTest extends StandbyTestBase {
+    /** Replies as version 0.3.0 does, and adopts a copy of its secrets under that version's rule. */
+    private final class LegacyHost implements RpcServer.Session {
+        volatile StoredNetwork network;
+
+        LegacyHost(StoredNetwork network) {
+            this.network = network;
+        }
+
+        @Override
+        public RpcServer.Access getAccess() {
+            return RpcServer.Access.REPLICA;
+        }
+
+        @Override
+        public CompletableFuture<ByteBuf> handleRequest(Method method, byte[] payload) {
+            ByteBuf response = Unpooled.buffer();
+            if (method == Method.READ_NETWORKS) {
+                Binary.writeList(
+                        response.writeByte(2),
+                        List.of(network),
+                        (copy, output) -> copy.writeTo(output, StoredNetwork.Format.RELEASE_0_3));
+            } else if (method == Method.REPLICATE) {
+                // The version, a process id and two absent ledgers.
+                response.writeByte(payload[0]).writeLong(1).writeZero(2);
+                // The version, the process id, the height, two flags and the version of the list precede the list.
+                ByteBuf input = Unpooled.wrappedBuffer(payload).skipBytes(1 + 2 * Long.BYTES + 3);
+                for (StoredNetwork copy : Binary.readList(input, source -> StoredNetwork.readFrom(source, false))) {
+                    if (!getLogged().isLogged(network.secrets())
+                            && copy.secrets().version().sequence()
+                                    > network.secrets().version().sequence()) {
+                        network = copy;
+                    }
+                }
+            }
+            return CompletableFuture.completedFuture(response);
+        }
+
+        @Override
+        public void closeSession() {}
+    }
+
+    private void pushSettings(Transport transport, HostRecord target) {
+        byte[] push = """
+                {"version": 1, "networks": {"1": {"mode": {"changed_millis": 1, "value": "report_only"}}}}""".getBytes(StandardCharsets.UTF_8);
+        try (RpcClient client = new RpcClient(transport, first.replication.identity(), target, null)) {
+            client.call(Method.MERGE_SETTINGS, push, response -> true)
+                    .exceptionally(failure -> false)
+                    .join();
+        }
+    }
+
+    /** Returns a host with the files of the second one, after {@code move}. */
+    private TestHost prepareMove() throws IOException {
+        TestHost moved = fixture.createHost();
+        FileTrees.copySecret(copyDisk(second), moved.dataDirectory);
+        waitUntilReplicated();
+        MoveFile.saveKey(
+                moved.dataDirectory,
+                second.replication.identity(),
+                List.of(second.getProver(1).getNetwork()));
+        try (NodeStore store = NodeStore.open(moved.dataDirectory)) {
+            store.setMoveRequested(List.of(1), true);
+        }
+        return moved;
+    }
+
+    @Test
+    void getsTheSettingsOfAHostOfVersion030AtAnotherAddress() throws IOException {
+        TestHost moved = prepareMove();
+        LegacyHost legacyHost = new LegacyHost(first.getProver(1).getNetwork());
+        first.stop();
+        second.stop();
+        try (Transport transport = new Transport("legacy", 1, Transport.Interceptor.NONE)) {
+            // The replaced host's address is taken, so the moved host cannot listen there.
+            for (TestHost host : List.of(first, second)) {
+                RpcServer.listen(
+                        transport,
+                        transport.getNextEventLoop(),
+                        getRecord(host).address(),
+                        host.replication.identity(),
+                        client -> legacyHost);
+            }
+            MoveFile.fetchLastChanges(moved.dataDirectory, Environment.SYSTEM);
+            configureReplication(moved);
+            moved.start();
+            SharedSettings settings = moved.replication.sharedSettings();
+            waitUntil(() -> {
+                pushSettings(transport, legacyHost.network.secrets().hosts().get(1));
+                return !settings.isLost(1);
+            });
+
+            assertThat(settings.getValues(1)).containsEntry("mode", "report_only");
+            assertThat(getLogged().isOutdated(legacyHost.network)).isTrue();
+        }
+    }
+
+    @Test
+    void getsTheSettingsOfAHostThatWasDownAtTheStart() throws IOException {
+        TestHost moved = prepareMove();
+        second.stop();
+        first.replication
+                .sharedSettings()
+                .confirmValues(1, Set.of("mode"), values -> values.put("mode", "report_only"));
+        first.stop();
+        MoveFile.fetchLastChanges(moved.dataDirectory, Environment.SYSTEM);
+        configureReplication(moved);
+        moved.start();
+        first.start();
+
+        SharedSettings settings = moved.replication.sharedSettings();
+        waitUntil(() -> "report_only".equals(settings.getValues(1).get("mode")) && !settings.isLost(1));
+    }
+
     @Test
     void fetchesWhatTheOtherHostAcknowledgedSinceTheKeyWasReplaced() throws IOException {
         Path disk = copyDisk(second);
@@ -60,27 +175,7 @@ class MoveFileTest extends StandbyTestBase {
         first.stop();
         second.stop();
         MoveFile.saveKey(second.dataDirectory, second.replication.identity(), List.of(network));
-        RpcServer.Session legacySession = new RpcServer.Session() {
-            @Override
-            public RpcServer.Access getAccess() {
-                return RpcServer.Access.REPLICA;
-            }
-
-            @Override
-            public CompletableFuture<ByteBuf> handleRequest(Method method, byte[] payload) {
-                ByteBuf response = Unpooled.buffer();
-                if (method == Method.READ_NETWORKS) {
-                    Binary.writeList(
-                            response.writeByte(2),
-                            List.of(network),
-                            (copy, output) -> copy.writeTo(output, StoredNetwork.Format.RELEASE_0_3));
-                }
-                return CompletableFuture.completedFuture(response);
-            }
-
-            @Override
-            public void closeSession() {}
-        };
+        LegacyHost legacySession = new LegacyHost(network);
         try (Transport transport = new Transport("legacy", 1, Transport.Interceptor.NONE)) {
             RpcServer.listen(
                     transport,
@@ -102,14 +197,8 @@ class MoveFileTest extends StandbyTestBase {
                 return null;
             });
             new Thread(fetch).start();
-            byte[] push = """
-                    {"version": 1, "networks": {"1": {"mode": {"changed_millis": 1, "value": "report_only"}}}}""".getBytes(StandardCharsets.UTF_8);
             waitUntil(() -> {
-                try (RpcClient client = new RpcClient(transport, first.replication.identity(), replacedHost, null)) {
-                    client.call(Method.MERGE_SETTINGS, push, response -> true)
-                            .exceptionally(failure -> false)
-                            .join();
-                }
+                pushSettings(transport, replacedHost);
                 return fetch.isDone();
             });
             assertThat(fetch).succeedsWithin(Duration.ZERO);

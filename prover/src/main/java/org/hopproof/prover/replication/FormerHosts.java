@@ -10,19 +10,27 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.hopproof.log.directory.HostRecord;
 import org.hopproof.log.wire.RpcClient;
 import org.hopproof.net.DurableFiles;
 import org.hopproof.net.Identity;
+import org.hopproof.net.TaskGuard;
 import org.hopproof.net.Transport;
 import org.hopproof.prover.store.StoredNetwork;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Calls the hosts that a move stops, with the key in the {@link MoveFile}. Thread-safe. */
 public final class FormerHosts implements AutoCloseable {
+    private static final Logger LOGGER = LoggerFactory.getLogger(FormerHosts.class);
+
     private final Path keyFile;
     private final Map<HostRecord, RpcClient> clients = new HashMap<>();
+    private final CompletableFuture<Identity> moveEnd = new CompletableFuture<>();
     private volatile @Nullable Identity replacedIdentity;
+    private @Nullable Thread settingsThread;
     private @Nullable Transport transport;
 
     public FormerHosts(Path dataDirectory) throws IOException {
@@ -51,18 +59,55 @@ public final class FormerHosts implements AutoCloseable {
         return PartnerLink.fetchCopy(client, asn).orTimeout(MoveFile.CALL_TIMEOUT_SECONDS, TimeUnit.SECONDS);
     }
 
+    /**
+     * Once the move has ended, fetches the former hosts' enforcement settings again, in the background. Those hosts took
+     * changes until then, and may have been unreachable at the start. Call it once.
+     *
+     * @param movedNetworks returns them as they were before the move, with their hosts
+     */
+    public void scheduleSettingsFetch(Replicator.Settings replication, Supplier<List<StoredNetwork>> movedNetworks) {
+        moveEnd.thenAccept(identity -> startSettingsThread(() -> {
+            try {
+                MoveFile.fetchFinalSettings(
+                        identity, movedNetworks.get(), replication.interceptor(), replication.sharedSettings());
+            } catch (IOException | RuntimeException e) {
+                LOGGER.warn("cannot merge the enforcement settings of the former hosts: {}", e.getMessage());
+            } catch (InterruptedException e) {
+                LOGGER.debug("the host stops before it has the enforcement settings of the former hosts");
+            }
+        }));
+    }
+
+    private synchronized void startSettingsThread(Runnable task) {
+        settingsThread = TaskGuard.createThread("move-settings", task);
+        settingsThread.start();
+    }
+
     /** Call it once no network is moving. */
     public synchronized void deleteKey() throws IOException {
         if (replacedIdentity != null) {
             Files.deleteIfExists(keyFile);
             DurableFiles.syncPath(Objects.requireNonNull(keyFile.getParent()));
+            moveEnd.complete(replacedIdentity);
             replacedIdentity = null;
-            close();
+            closeTransport();
         }
     }
 
     @Override
     public synchronized void close() {
+        closeTransport();
+        if (settingsThread != null) {
+            settingsThread.interrupt();
+            try {
+                settingsThread.join();
+            } catch (InterruptedException e) {
+                Thread.currentThread().interrupt();
+            }
+        }
+    }
+
+    private void closeTransport() {
         if (transport != null) {
             transport.close();
             transport = null;

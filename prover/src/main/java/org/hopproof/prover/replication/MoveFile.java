@@ -4,9 +4,9 @@ import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
@@ -30,7 +30,7 @@ import org.slf4j.LoggerFactory;
  * acknowledged changes since that the log does not hold. Secret.
  */
 public final class MoveFile {
-    static final String FILE_NAME = "replaced-host.pem";
+    public static final String FILE_NAME = "replaced-host.pem";
     private static final Logger LOGGER = LoggerFactory.getLogger(MoveFile.class);
     static final long CALL_TIMEOUT_SECONDS = 10;
 
@@ -64,11 +64,49 @@ public final class MoveFile {
         }
         Identity identity = Identity.load(file);
         SharedSettings settings = new SharedSettings(dataDirectory, environment.clock());
-        try (NodeStore store = NodeStore.open(dataDirectory);
-                Transport transport = new Transport("move", 1, environment.interceptor())) {
-            for (HostRecord partner : listPartners(store.loadNetworks(), identity)) {
+        try (NodeStore store = NodeStore.open(dataDirectory)) {
+            callPartners(
+                    listPartners(store.loadNetworks(), identity),
+                    identity,
+                    environment.interceptor(),
+                    settings,
+                    client -> fetchSettings(client, identity, mergeCustomers(client, store), false, settings));
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw new InterruptedIOException("interrupted while fetching the other hosts' changes");
+        }
+    }
+
+    /** Merges the enforcement settings of the hosts that the move of {@code networks} has stopped. It blocks. */
+    static void fetchFinalSettings(
+            Identity identity, List<StoredNetwork> networks, Transport.Interceptor interceptor, SharedSettings settings)
+            throws IOException, InterruptedException {
+        callPartners(
+                listPartners(networks, identity),
+                identity,
+                interceptor,
+                settings,
+                client -> fetchSettings(client, identity, networks, true, settings));
+    }
+
+    @FunctionalInterface
+    private interface PartnerCall {
+        /** Returns the networks whose settings the host has failed to send, although it replies. */
+        Set<Integer> callPartner(RpcClient client) throws IOException, ExecutionException, InterruptedException;
+    }
+
+    private static void callPartners(
+            List<HostRecord> partners,
+            Identity identity,
+            Transport.Interceptor interceptor,
+            SharedSettings settings,
+            PartnerCall call)
+            throws IOException, InterruptedException {
+        Set<Integer> lostAsns = new HashSet<>();
+        try (Transport transport = new Transport("move", 1, interceptor)) {
+            for (HostRecord partner : partners) {
                 try (RpcClient client = new RpcClient(transport, identity, partner, null)) {
-                    mergeChanges(client, identity, store, settings);
+                    lostAsns.addAll(call.callPartner(client));
                 } catch (ExecutionException e) {
                     LOGGER.warn(
                             "the move cannot fetch the last changes of the host at {}: {}",
@@ -76,18 +114,23 @@ public final class MoveFile {
                             RpcException.from(e).getMessage());
                 }
             }
-        } catch (InterruptedException e) {
-            Thread.currentThread().interrupt();
-            throw new InterruptedIOException("interrupted while fetching the other hosts' changes");
+        }
+        // Last, because the settings of any one host end the loss.
+        if (!lostAsns.isEmpty()) {
+            settings.markLost(lostAsns);
         }
     }
 
-    private static void mergeChanges(RpcClient client, Identity identity, NodeStore store, SharedSettings settings)
+    static List<StoredNetwork> readNetworks(RpcClient client) throws ExecutionException, InterruptedException {
+        return waitForResponse(
+                client.call(Method.READ_NETWORKS, new byte[] {Messages.NETWORKS_VERSION}, Messages::readNetworks));
+    }
+
+    /** Returns the stored networks of which the host of {@code client} has a copy. */
+    private static List<StoredNetwork> mergeCustomers(RpcClient client, NodeStore store)
             throws IOException, ExecutionException, InterruptedException {
-        Map<Integer, StoredNetwork> copies = waitForResponse(client.call(
-                        Method.READ_NETWORKS, new byte[] {Messages.NETWORKS_VERSION}, Messages::readNetworks))
-                .stream()
-                .collect(Collectors.toMap(StoredNetwork::asn, copy -> copy));
+        Map<Integer, StoredNetwork> copies =
+                readNetworks(client).stream().collect(Collectors.toMap(StoredNetwork::asn, copy -> copy));
         List<StoredNetwork> merged = store.loadNetworks().stream()
                 .filter(network -> copies.containsKey(network.asn())
                         && network.secrets()
@@ -97,26 +140,30 @@ public final class MoveFile {
                         .merge(copies.getOrDefault(network.asn(), network).customerEdits())))
                 .toList();
         store.saveNetworks(merged);
-        Set<Integer> asns = merged.stream().map(StoredNetwork::asn).collect(Collectors.toSet());
-        byte[] fetchedSettings = waitForResponse(client.call(
-                Method.MERGE_SETTINGS,
-                SharedSettings.encodeNetworks(Map.of()),
-                response -> Binary.readFixed(response, response.readableBytes())));
-        if (fetchedSettings.length == 0) {
-            Optional<HostRecord> replacedHost = merged.stream()
-                    .flatMap(network -> network.secrets().hosts().stream())
-                    .filter(host -> host.fingerprint().equals(identity.getFingerprint()))
-                    .findFirst();
-            if (replacedHost.isPresent()) {
-                LegacySettingsFetch.fetchSettings(client, identity, replacedHost.get(), asns, settings);
-            }
-        } else {
-            settings.mergeFetched(fetchedSettings, client.getReplica().fingerprint(), asns);
-        }
+        return merged;
     }
 
-    private static <T> T waitForResponse(CompletableFuture<T> response)
-            throws ExecutionException, InterruptedException {
+    /** See {@link PartnerCall#callPartner} and {@link LegacySettingsFetch#fetchSettings}. */
+    private static Set<Integer> fetchSettings(
+            RpcClient client, Identity identity, List<StoredNetwork> networks, boolean isMoved, SharedSettings settings)
+            throws IOException, ExecutionException, InterruptedException {
+        List<StoredNetwork> shared = networks.stream()
+                .filter(network -> listPartners(List.of(network), identity).contains(client.getReplica()))
+                .toList();
+        Set<Integer> asns = shared.stream().map(StoredNetwork::asn).collect(Collectors.toSet());
+        byte[] response = waitForResponse(client.call(
+                Method.MERGE_SETTINGS,
+                SharedSettings.encodeNetworks(Map.of()),
+                input -> Binary.readFixed(input, input.readableBytes())));
+        settings.mergeFetched(response, client.getReplica().fingerprint(), asns);
+        return response.length > 0
+                        || shared.isEmpty()
+                        || LegacySettingsFetch.fetchSettings(client, identity, shared, isMoved, settings)
+                ? Set.of()
+                : asns;
+    }
+
+    static <T> T waitForResponse(CompletableFuture<T> response) throws ExecutionException, InterruptedException {
         return response.orTimeout(CALL_TIMEOUT_SECONDS, TimeUnit.SECONDS).get();
     }
 }
