@@ -185,6 +185,7 @@ record ChangePreparer(
         CustomerEdits edits = namedCustomers == null
                 ? base.recordReplacement(before, policy, network.isUpgraded(), fence, epoch)
                 : base.recordChange(before, policy, IntStream.of(namedCustomers), fence, epoch);
+        edits = edits.markOrigin(policy, network.secrets().findHostPosition(round.host()));
         if (!keepsLists || needsEpoch) {
             next.needsTakeover = !isCommitter(logged, round);
             if (next.needsTakeover) {

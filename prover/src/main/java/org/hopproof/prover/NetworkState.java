@@ -266,6 +266,9 @@ final class NetworkState {
         }
         if (isOutdated) {
             stopAnswering(State.SECRETS_OUTDATED);
+        } else if (mayLackLaterChange(logged)) {
+            stopAnswering(InSyncStatus.OUT_OF_SYNC);
+            return Step.WAIT;
         } else {
             if (areTreesMissing) {
                 areTreesMissing = false;
@@ -284,6 +287,17 @@ final class NetworkState {
                 && repairSinceNanos == null
                 && !handover.pollGrant(logged, round);
         return isPremature || (step == Step.NONE && inSyncTracker.needsPolling()) ? Step.WAIT : step;
+    }
+
+    /**
+     * Returns whether this standby must not repeat a commitment that a forced recovery has lost. The committer may have
+     * changed the customers since, and the in-sync set cannot show that, because the recovery has lowered the fence.
+     */
+    private boolean mayLackLaterChange(LoggedNetwork logged) {
+        return logged.findLostRow(prover.getNetwork()) != null
+                && prover.lacksCommitterCopy()
+                && !hasQueuedRemoval
+                && !hasReplacementRequest(logged);
     }
 
     private State describeOutdated(boolean hasKeys, boolean isHosted) {

@@ -467,6 +467,14 @@ public final class Prover {
                         !mergedHosts.contains(partner.getHost().fingerprint()) && partner.isAwaited(elapsedNanos));
     }
 
+    /** Returns whether another host is the committer, and is unreachable or has sent no copy since this host started. */
+    boolean lacksCommitterCopy() {
+        Partner committer = findCommitterPartner();
+        return committer != null
+                && (committer.isDown()
+                        || !mergedHosts.contains(committer.getHost().fingerprint()));
+    }
+
     boolean hasPartners() {
         return !partners.isEmpty();
     }

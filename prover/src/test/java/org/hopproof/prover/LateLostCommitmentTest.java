@@ -8,14 +8,16 @@ import static org.hopproof.prover.ProverFixture.asns;
 import java.io.IOException;
 import java.util.stream.Stream;
 import org.hopproof.core.policy.Policy;
+import org.hopproof.log.directory.Commands;
 import org.hopproof.log.directory.Directory;
-import org.hopproof.net.KnownIssue;
+import org.hopproof.log.directory.NetworkKeys;
 import org.hopproof.prover.ProverFixture.TestHost;
 import org.hopproof.prover.store.Access;
 import org.hopproof.prover.store.SecretsRequest;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** After a forced recovery, the only host with the lost commitments returns when the other one has made a change. */
 class LateLostCommitmentTest extends StandbyTestBase {
@@ -89,19 +91,60 @@ class LateLostCommitmentTest extends StandbyTestBase {
         assertBothHostsDecideFrom(LOST_POLICY);
     }
 
-    /** The first host cannot know of the change, and repeats its commitment. */
-    @Test
-    @KnownIssue
-    void hostThatReturnsAloneDoesNotReplaceALaterChangeOfCustomers() throws IOException {
+    /** Leaves only the first host running, with a lost commitment, after the second has added a customer. */
+    private void returnAlone() throws IOException {
         submitRequest(second, SecretsRequest.replaceCredential(Access.ROUTER, "router"));
         loseEpochs(1);
         addCustomer(second, 8).join();
         second.stop();
         first.start();
+    }
+
+    @Test
+    void hostThatReturnsAloneDoesNotReplaceALaterChangeOfCustomers() throws IOException {
+        returnAlone();
+        assertThat(first.getProver(1).getStatus()).isEqualTo(InSyncStatus.OUT_OF_SYNC);
         second.start();
         waitUntilReplicated();
-        waitUntil(() -> findDecidingPolicy(second) != null);
+        waitUntil(() -> findDecidingPolicy(first) != null && findDecidingPolicy(second) != null);
 
+        assertThat(findDecidingPolicy(first)).isEqualTo(withCustomers(8));
         assertThat(findDecidingPolicy(second)).isEqualTo(withCustomers(8));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void hostThatReturnsAloneGoesOnAfterARemovalOrAWholePolicy(boolean isRemoval) throws IOException {
+        returnAlone();
+        if (isRemoval) {
+            submitRequest(first, SecretsRequest.removeHost(second.fingerprint));
+        }
+        first.getProver(1).setPolicy(withCustomers(9)).join();
+
+        waitUntil(() -> withCustomers(9).equals(findDecidingPolicy(first)));
+    }
+
+    /** The lost change has a later logical time than its successor, because the recovery has lowered the fence. */
+    @Test
+    void lostChangeOfTheSameCustomerDoesNotReplaceALaterOne() throws IOException {
+        submitRequest(second, SecretsRequest.replaceCredential(Access.ROUTER, "router"));
+        addCustomer(second, 7).join();
+        waitUntilReplicated();
+        Directory recovered = fixture.log.getDirectory();
+        second.stop();
+        NetworkKeys keys = first.getProver(1).getNetwork().keys();
+        first.getProver(1).setPolicy(new Policy(1, asns(20), NONE, asns(7))).join();
+        first.stop();
+        fixture.log
+                .appendAll(Commands.raiseFence(fixture.log.getDirectory(), 1, keys, second.fingerprint, 20))
+                .join();
+        first.start();
+        first.getProver(1).setPolicy(LOST_POLICY).join();
+        first.stop();
+        fixture.log.rollBack(recovered);
+        second.start();
+        second.getProver(1).setPolicy(withCustomers()).join();
+
+        assertBothHostsDecideFrom(withCustomers());
     }
 }

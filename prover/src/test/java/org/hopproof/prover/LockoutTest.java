@@ -51,8 +51,12 @@ class LockoutTest extends StandbyTestBase {
         second.stop();
         fixture.log.rollBack(recovered);
         second.start();
+        // The log names the first host as the committer, so it may have changed the customers since the recovery.
+        assertThat(second.getProver(1).getStatus()).isEqualTo(InSyncStatus.OUT_OF_SYNC);
+        submitRequest(second, SecretsRequest.removeHost(first.fingerprint));
 
-        assertThat(second.getProver(1).getStatus().state()).isEqualTo(ProverStatus.State.READY);
+        second.waitForState(1, ProverStatus.State.READY);
+        assertThat(second.getProver(1).getPolicy()).isEqualTo(withProviders(1, 5));
     }
 
     @Test

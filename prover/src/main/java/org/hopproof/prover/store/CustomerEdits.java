@@ -25,6 +25,9 @@ public record CustomerEdits(Map<Integer, Long> versions) {
     /** The key whose version marks a replacement of the whole list. */
     public static final int WHOLE_LIST = 0;
 
+    /** For each position in a network's list of hosts, a reserved ASN; see {@link #markOrigin}. */
+    private static final int[] ORIGIN_ASNS = {23_456, 65_535, -1};
+
     private static final int FENCE_SHIFT = 42;
 
     /** Above the wall time in milliseconds that version 0.3.0 puts below the fence. */
@@ -100,6 +103,22 @@ public record CustomerEdits(Map<Integer, Long> versions) {
         IntStream namedAsns = IntStream.concat(
                 IntStream.of(after.customers()), isUpgraded ? IntStream.of(WHOLE_LIST) : IntStream.empty());
         return recordChange(before, after, namedAsns, fence, epoch);
+    }
+
+    /**
+     * Returns these edits with their latest change also recorded for an ASN that only the host at {@code hostPosition}
+     * names. A forced recovery lowers the fence, so a lost change of another host may have a later time for all other
+     * ASNs, and would seem to {@linkplain #includes include} this change.
+     *
+     * @param after the policy after the change, which decides whether that ASN is a customer, as for any other
+     * @param hostPosition -1 without a standby
+     */
+    public CustomerEdits markOrigin(Policy after, int hostPosition) {
+        if (hostPosition < 0) {
+            return this;
+        }
+        int asn = ORIGIN_ASNS[hostPosition];
+        return merge(new CustomerEdits(Map.of(asn, 2 * getLatestTime() + (hasCustomer(after, asn) ? 1 : 0))));
     }
 
     private static boolean hasCustomer(Policy policy, int asn) {
