@@ -4,7 +4,9 @@ The journal listed it at 72a28ff1. In a simulated path with 15% loss, the window
 
 **Cause.** Loss only halved the window, down to 4 datagrams, and any acknowledgement kept the path reachable.
 
-**Fix.** Congestion with a window below 8 suspends the path for 30 s, and messages use TCP. The next trial ends after about four losses.
+**Fix.** Congestion with a window below 8 suspends the path for 30 s if it has lost 12% of the last sample of 200 datagrams, and messages use TCP. The next trial ends after about four losses.
+
+**Failed attempt.** Suspending at any such congestion [gave up paths that the parity repairs](bug-light-loss-suspends-datagrams.md).
 
 **Cost.** If TCP loses as much, its retransmissions make those messages late, where the parity would have repaired some. Not measured.
 

@@ -9,7 +9,7 @@ import org.hopproof.relay.link.Timing;
  * Limits the unacknowledged datagrams of one path, and numbers them. Unlike TCP's window it starts large and ignores
  * the few losses that the parity repairs. It halves, once in a round trip, when over 2% are lost, and admits nothing
  * while the other end does not acknowledge. Loss that persists at the minimum size is no congestion of its own making, and
- * suspends the path. Not thread-safe.
+ * suspends the path if it exceeds what the parity repairs. Not thread-safe.
  */
 final class CongestionWindow {
     static final int MIN_SIZE = 4;
@@ -20,6 +20,9 @@ final class CongestionWindow {
     private static final int CONGESTED_LOSS_COUNT = 4;
 
     private static final int SAMPLE_SIZE = 200;
+
+    /** The parity repairs one loss in about 10. This many among {@link #SAMPLE_SIZE} datagrams are clearly more. */
+    private static final int UNREPAIRABLE_LOSS_COUNT = 24;
 
     /** After the first congestion, the window grows by this fraction in a round trip. Before it, it doubles. */
     private static final double GROWTH_AFTER_LOSS = 1.0 / 16;
@@ -39,6 +42,12 @@ final class CongestionWindow {
     private long roundEndSequence;
     private long sampleStartSequence;
     private long sampleStartLostCount;
+
+    /** Of the sample for {@link #isLossUnrepairable}, which congestion does not end early. */
+    private long fullSampleStartSequence;
+
+    private long fullSampleStartLostCount;
+    private boolean isLossUnrepairable;
     private long waitStartNanos;
     private long suspensionEndNanos;
     private boolean isSuspended;
@@ -98,12 +107,13 @@ final class CongestionWindow {
             roundEndSequence = sentSequence;
             Arrays.fill(flowBytes, 0);
         }
+        updateLossRate();
         long sampleSize = sequence - sampleStartSequence;
         long sampleLostCount = lostCount - sampleStartLostCount;
         if (isOutdated) {
             sampleStartLostCount = lostCount;
         } else if (sampleLostCount * SAMPLE_SIZE >= CONGESTED_LOSS_COUNT * Math.max(SAMPLE_SIZE, sampleSize)) {
-            if (size < 2 * MIN_SIZE && !isSuspended) {
+            if (size < 2 * MIN_SIZE && isLossUnrepairable && !isSuspended) {
                 isSuspended = true;
                 suspensionEndNanos = nowNanos + TimeUnit.MILLISECONDS.toNanos(Timing.AVOID_MILLIS);
             }
@@ -117,6 +127,16 @@ final class CongestionWindow {
             if (sampleSize >= SAMPLE_SIZE) {
                 beginSample(sequence);
             }
+        }
+    }
+
+    private void updateLossRate() {
+        long sampleSize = acknowledgedSequence - fullSampleStartSequence;
+        if (sampleSize >= SAMPLE_SIZE) {
+            isLossUnrepairable =
+                    (lostCount - fullSampleStartLostCount) * SAMPLE_SIZE >= UNREPAIRABLE_LOSS_COUNT * sampleSize;
+            fullSampleStartSequence = acknowledgedSequence;
+            fullSampleStartLostCount = lostCount;
         }
     }
 

@@ -109,6 +109,18 @@ class CongestionWindowTest {
         assertThat(simulatePath(1_000, 1, 100, 0)).isEqualTo(1_000);
     }
 
+    /** TCP crosses the same line, and each of its losses makes several messages late. */
+    @ParameterizedTest
+    @ValueSource(doubles = {0.03, 0.05})
+    void lossThatTheParityRepairsNeverSuspendsThePath(double lossProbability) {
+        for (int second = 0; second < 600; second++) {
+            exchangeProbe();
+            assertThat(simulatePath(1_000, 2, 100, lossProbability))
+                    .as("the datagrams of second %d", second)
+                    .isPositive();
+        }
+    }
+
     @Test
     void silenceStopsDatagramsUntilAProbeIsAcknowledged() {
         exchangeProbe();
