@@ -20,6 +20,8 @@ A limit of 1,000,000 paths for each event loop was rejected: it leaves the furth
 which ends any number of verdicts at once. Tables share the event loop equally, so a small one beside a large one finishes. A scan within 5 s of its deadline starts at once and gets most of the loop,
 and the expiry scan also covers the paths that wait for a peering's window. After a pause of over 2 s no session is closed for 5 s, since the pause made the scans late.
 
+**Another early end.** An epoch that joined the scan of a waiting ASPA or own change took its expiry, of 0 or 2 s. The scan now takes the later expiry, as far as its deadline allows.
+
 **Cost.** Availability past about 1,000,000 paths of one event loop whose refresh fails: the session's unaffected verdicts end too, and its client must connect and announce again.
 A stream connection loses all its sessions. One more pass over the running scans in each tick and step; not measured. No change of protocol.
 

@@ -2,8 +2,10 @@ package org.hopproof.verifier;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Map;
 import java.util.function.IntFunction;
 import org.hopproof.core.path.Update;
+import org.hopproof.core.policy.AspaRecords;
 import org.hopproof.core.policy.Policy;
 import org.hopproof.verifier.SimulatedProver.Behavior;
 import org.junit.jupiter.api.Test;
@@ -39,6 +41,22 @@ class VerdictExpiryTest extends SimulationTestBase {
         changeAndStopWitness();
 
         assertLeakExpiresAfter(20_000);
+    }
+
+    /** The running scan makes the two later changes wait for the same one. */
+    @Test
+    void unrelatedAspaChangeDoesNotShortenTheLifetimeOfALeak() {
+        announceRoutes(20_000, route -> createPath(EAST, STUB, 100_000 + route));
+        announceLeak();
+        federation.clockReadMicros = 250;
+        federation.commitPolicy(new Policy(STUB, listAsns(EAST), NONE, NONE));
+        federation.advanceTime(100);
+        federation.group.setAspaRecords(AspaRecords.of(Map.of(99_999, listAsns(EAST))));
+        federation.advanceTime(100);
+
+        changeAndStopWitness();
+
+        assertLeakExpiresAfter(22_000);
     }
 
     @Test

@@ -126,8 +126,8 @@ final class RouteRefresher {
     /** The networks with a new epoch, and when verdicts that rest on the old epochs expire. */
     private static final class Changes {
         final IntSet asns = new IntOpenHashSet(4);
-        final int expiryMillis;
         final Timer deadline = new Timer();
+        int expiryMillis;
         boolean affectsAllPaths;
 
         Changes(int expiryMillis) {
@@ -218,6 +218,10 @@ final class RouteRefresher {
         Changes changes = openChanges(expiryMillis, getDelayMillis(ASSUMED_PROVIDER_COUNT, MAX_SHORT_WINDOW_MILLIS));
         // The scan for a stale log has its own deadline, and leaves no verdict of the old epochs.
         changes.deadline.setIfEarlier(wasLogUsable ? deadlineMillis : getNowMillis() + DEADLINE_MILLIS);
+        // A waiting ASPA or own change has an early expiry, which must not apply to the epochs that join it.
+        int latestExpiryMillis = changes.deadline.dueMillis - EXPIRY_SCAN_MILLIS;
+        changes.expiryMillis +=
+                Math.max(0, Math.min(expiryMillis - changes.expiryMillis, latestExpiryMillis - changes.expiryMillis));
         changes.affectsAllPaths |= changes.asns.size() + asns.size() > MAX_TRACKED_CHANGES;
         if (!changes.affectsAllPaths) {
             changes.asns.addAll(asns);
