@@ -96,7 +96,7 @@ public record BudgetSettings(
         return -Math.floorDiv(-guessLimit, GUESSES_PER_CHARGE);
     }
 
-    /** Returns the charges that one host pays out to one querier. */
+    /** Returns the charges that a host without a standby pays out to one querier. */
     public int computeQuerierChargeLimit() {
         return Math.max(MIN_CHARGE_LIMIT, -Math.floorDiv(-querierGuessLimit, GUESSES_PER_CHARGE));
     }

@@ -190,10 +190,13 @@ final class Limiter {
                         .toArray();
     }
 
+    /** A querier's limit is divided too, or one querier could spend a host's whole share and so close it for all others. */
     private int getChargeLimit(int bucket) {
         return bucket == ALL_QUERIERS
                 ? account.share.divideLimit(settings.computeChargeLimit())
-                : settings.computeQuerierChargeLimit();
+                : Math.max(
+                        BudgetSettings.MIN_CHARGE_LIMIT,
+                        -Math.floorDiv(-settings.computeQuerierChargeLimit(), account.share.hostCount()));
     }
 
     /** A bucket holds a fraction of the window, so a change of the limit, or a smaller share, keeps the spent fraction. */

@@ -15,6 +15,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.hopproof.core.BadInputException;
+import org.hopproof.net.KnownIssue;
 import org.hopproof.transport.Refusal;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -136,6 +137,26 @@ class SharedBudgetTest extends BudgetTestBase {
 
         fixture.spendBudget();
         assertThat(fixture.sendQuestion(QUERIER, PROVIDER).refusal()).isEqualTo(Refusal.BUDGET_EXCEEDED);
+    }
+
+    @Test
+    void oneQuerierDoesNotCloseTheFirstOfTwoHosts() {
+        assertOneQuerierLeavesOthersAnAnswer(2);
+    }
+
+    @Test
+    @KnownIssue // A querier's 3 charges, one more than a route can cost, are that host's whole share.
+    void oneQuerierDoesNotCloseTheFirstOfThreeHosts() {
+        assertOneQuerierLeavesOthersAnAnswer(3);
+    }
+
+    /** After {@link Refusal#BUDGET_EXCEEDED} a verifier asks no other host. */
+    private void assertOneQuerierLeavesOthersAnAnswer(int hostCount) {
+        fixture.budget.setShare(0, hostCount);
+        IntStream.range(0, CHARGE_LIMIT).forEach(index -> fixture.sendQuestion(QUERIER, CHARGEABLE[index]));
+
+        assertThat(fixture.sendQuestion(QUERIER, PROVIDER).refusal()).isEqualTo(Refusal.BUDGET_EXCEEDED);
+        assertThat(fixture.sendQuestion(QUERIER + 1, PROVIDER).refusal()).isNotEqualTo(Refusal.BUDGET_EXCEEDED);
     }
 
     @Test
