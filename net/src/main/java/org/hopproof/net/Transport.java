@@ -9,6 +9,7 @@ import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.ChannelPipeline;
+import io.netty.channel.ChannelPromise;
 import io.netty.channel.DefaultChannelPromise;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
@@ -29,11 +30,13 @@ import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.nio.channels.ClosedChannelException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
@@ -170,11 +173,25 @@ public class Transport implements AutoCloseable {
         Channel channel = registration.channel();
         var connected = channel.newPromise();
         connected.addListener(ChannelFutureListener.CLOSE_ON_FAILURE);
-        registration.addListener(ignored -> RESOLVER.execute(() -> {
-            InetSocketAddress resolved = target.resolve();
-            channel.connect(resolved, connected);
-        }));
+        channel.closeFuture().addListener(ignored -> {
+            if (!connected.isDone()) {
+                connected.tryFailure(new ClosedChannelException());
+            }
+        });
+        registration.addListener(ignored -> RESOLVER.execute(() -> connectIfOpen(target.resolve(), connected)));
         return connected;
+    }
+
+    private static void connectIfOpen(InetSocketAddress resolved, ChannelPromise connected) {
+        try {
+            connected.channel().eventLoop().execute(() -> {
+                if (!connected.isDone()) {
+                    connected.channel().connect(resolved, connected);
+                }
+            });
+        } catch (RejectedExecutionException ignored) {
+            // The shutdown of the event loop has closed the channel, and so failed the promise.
+        }
     }
 
     /** Throws if the process or the machine has no free file descriptor. */

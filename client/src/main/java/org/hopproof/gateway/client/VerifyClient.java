@@ -24,6 +24,9 @@ public final class VerifyClient implements AutoCloseable {
     private static final Duration TIMEOUT = Duration.ofSeconds(10);
     private static final String CLOSED_MESSAGE = "the client is closed";
 
+    /** True on the event loop of every client. Two that waited for each other's termination would deadlock. */
+    private static final ThreadLocal<Boolean> IS_EVENT_LOOP = ThreadLocal.withInitial(() -> false);
+
     /** One update and the node that should verify it. */
     public record Request(ClientProfile profile, Update update) {}
 
@@ -102,6 +105,7 @@ public final class VerifyClient implements AutoCloseable {
             return false;
         }
         eventLoop.execute(() -> {
+            IS_EVENT_LOOP.set(true);
             try {
                 task.run();
             } catch (RuntimeException e) {
@@ -152,7 +156,7 @@ public final class VerifyClient implements AutoCloseable {
         }
     }
 
-    /** Refuses the requests that have no result, and all later ones. It waits for that, except in a future's callback. */
+    /** Refuses the requests that have no result, and all later ones. It waits for that, except in a callback that any client runs. */
     @Override
     public void close() {
         synchronized (this) {
@@ -161,7 +165,7 @@ public final class VerifyClient implements AutoCloseable {
                 eventLoop.execute(this::closeConnections);
             }
         }
-        if (!eventLoop.inEventLoop()) {
+        if (!IS_EVENT_LOOP.get()) {
             eventLoop.terminationFuture().awaitUninterruptibly();
         }
     }

@@ -4,7 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Phaser;
 import java.util.concurrent.TimeUnit;
 import org.hopproof.core.path.Role;
 import org.hopproof.core.path.Update;
@@ -70,6 +73,31 @@ class VerifyClientTest {
         callbackThread.join(TimeUnit.SECONDS.toMillis(60));
         assertThat(callbackThread.isAlive()).isFalse();
         client.close();
+    }
+
+    @Test
+    void closesTwoClientsInTheCallbacksOfBoth() throws Exception {
+        List<VerifyClient> clients = List.of(new VerifyClient(), new VerifyClient());
+        Phaser barrier = new Phaser(clients.size());
+        Thread caller = Thread.currentThread();
+        List<CompletableFuture<Boolean>> callbacks = new ArrayList<>();
+        for (VerifyClient client : clients) {
+            CompletableFuture<Boolean> callback;
+            // A callback runs on the caller if its result has arrived already.
+            do {
+                callback = verifyPath(client, 1, "secret-1", 10).thenApply(result -> {
+                    boolean isOnEventLoop = !Thread.currentThread().equals(caller);
+                    if (isOnEventLoop) {
+                        barrier.arriveAndAwaitAdvance();
+                        clients.forEach(VerifyClient::close);
+                    }
+                    return isOnEventLoop;
+                });
+            } while (!callback.getNow(true));
+            callbacks.add(callback);
+        }
+        assertThat(callbacks).allSatisfy(callback -> assertThat(callback).succeedsWithin(60, TimeUnit.SECONDS));
+        clients.forEach(VerifyClient::close);
     }
 
     @Test
