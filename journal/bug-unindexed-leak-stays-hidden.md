@@ -4,7 +4,7 @@ Found by a model, testing 1ca710b6: 100 routes that leaked during a leak of 450,
 
 **Cause.** The index kept only their ids, and nothing reported them again.
 
-**Fix.** Once half of the memory is free, the tracker asks the verifier to report up to 16,384 of them every 3 s. The verifier keeps no results, so it evaluates their paths
+**Fix.** Once half of the memory is free (any of it, since bug-recommit-unlists-leaks.md), the tracker asks the verifier to report up to 16,384 of them every 3 s. The verifier keeps no results, so it evaluates their paths
 again through its retry queue. Routers get no second result.
 
 **Cost.** Those evaluations, mostly from the cache. Not measured.

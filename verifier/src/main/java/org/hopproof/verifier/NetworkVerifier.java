@@ -13,6 +13,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiFunction;
 import java.util.function.IntFunction;
 import org.hopproof.core.commitment.OwnCommitment;
+import org.hopproof.core.path.Update;
 import org.hopproof.core.policy.Policy;
 import org.hopproof.core.verdict.Answer;
 import org.hopproof.verifier.cache.AnswerCache;
@@ -132,6 +133,16 @@ public final class NetworkVerifier implements Verifier, WatchedTable {
             loop.eventLoop.execute(() ->
                     loop.watcher.findTables(ownPolicy).forEach(table -> table.repeatLeakReports(sessionId, routeIds)));
         }
+    }
+
+    @Override
+    public CompletableFuture<Update> attachLeakTokens(long sessionId, long routeId, Update update) {
+        Update copy = update.copy();
+        return visitTables((table, watcher) -> {
+                    table.attachLeakTokens(sessionId, routeId, copy);
+                    return CompletableFuture.completedFuture(copy);
+                })
+                .thenApply(unused -> copy);
     }
 
     @Override

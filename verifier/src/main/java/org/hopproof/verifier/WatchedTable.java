@@ -47,8 +47,11 @@ public interface WatchedTable {
 
     void removeListener(Listener listener);
 
-    /** Reports those of a session's {@code routeIds} that still leak to the listeners again, after a new evaluation. */
+    /** Reports those of a session's {@code routeIds} that still leak to the listeners again, after a new evaluation. It replaces the session's last request. */
     void repeatLeakReports(long sessionId, long[] routeIds);
+
+    /** Returns a copy of {@code update} that also has the link tokens of a watched route, if that route still leaks. */
+    CompletableFuture<Update> attachLeakTokens(long sessionId, long routeId, Update update);
 
     CompletableFuture<List<NeighborCount>> countRoutesByNeighbor();
 

@@ -107,6 +107,7 @@ class ProvenLeakTest extends SimulationTestBase {
     void reportsALeakAgainOnRequestWithoutAPushToTheRouter() {
         LeakReports reports = new LeakReports(verifier, "router");
         router.announceRoute(1, createPath(LEAKED_PATH));
+        router.announceRoute(3, createPath(LEAKED_PATH));
         reports.resultsByRouteId.clear();
 
         verifier.repeatLeakReports(reports.sessionId, new long[] {1, 2});

@@ -34,7 +34,7 @@ public final class HttpServer implements AutoCloseable {
     private HttpServer(HttpSettings settings, Host host, NodeServices services) throws IOException {
         security = new ListenerSecurity(settings, host.getIdentity());
         dispatcher = new Dispatcher(host, new OriginGuard(settings), workers);
-        new VerdictEndpoints(host, workers).addTo(dispatcher);
+        new VerdictEndpoints(host, services.leaks(), workers).addTo(dispatcher);
         new LeakEndpoints(services.leaks()).addTo(dispatcher);
         new StatusEndpoints(host, services, eventLoops, security.isTlsOnly()).addTo(dispatcher);
         BudgetEndpoints.createEndpoints().forEach(dispatcher::addEndpoint);

@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.netty.handler.codec.http.HttpMethod;
 import java.time.Instant;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import org.hopproof.core.BadInputException;
 import org.hopproof.core.path.Update;
@@ -13,19 +14,25 @@ import org.hopproof.core.verdict.Result;
 import org.hopproof.formats.evidence.EvidenceAudit;
 import org.hopproof.formats.text.JsonValues;
 import org.hopproof.formats.text.ResultJson;
+import org.hopproof.http.leak.LeakTracker;
 import org.hopproof.node.Host;
 import org.hopproof.node.Node;
 import org.hopproof.prover.store.Access;
 
 /** Verifies one path or a batch. These routes are not watched, so they are never listed as leaks. Thread-safe. */
 final class VerdictEndpoints {
+    /** The tracker's thread may wait for the disk, which must not hold up a verification. */
+    private static final int TOKEN_TIMEOUT_SECONDS = 2;
+
     private final Host host;
+    private final LeakTracker leaks;
     private final WorkerPools workers;
     private final StreamLimit batches = new StreamLimit(8, "batches");
     private final AtomicLong spooledBytes = new AtomicLong();
 
-    VerdictEndpoints(Host host, WorkerPools workers) {
+    VerdictEndpoints(Host host, LeakTracker leaks, WorkerPools workers) {
         this.host = host;
+        this.leaks = leaks;
         this.workers = workers;
     }
 
@@ -65,6 +72,26 @@ final class VerdictEndpoints {
 
     private CompletableFuture<JsonNode> verifyUpdate(ApiRequest request, Update update, boolean withEvidence) {
         Node node = request.getNode();
+        boolean mayBeListed = withEvidence && update.communityCount == 0;
+        return (mayBeListed ? proveWithListedTokens(node, update) : fetchResult(node, update, withEvidence))
+                .thenApplyAsync(
+                        result -> explainResult(node, update, result), workers.getHandlerPool(request.getAccess()));
+    }
+
+    /**
+     * Leaks are listed without their communities, which a sealed answer needs. If the route's own tokens prove no leak,
+     * those that the node remembers from other routes may.
+     */
+    private CompletableFuture<Result> proveWithListedTokens(Node node, Update update) {
+        return leaks.attachListedTokens(node, update)
+                .completeOnTimeout(update, TOKEN_TIMEOUT_SECONDS, TimeUnit.SECONDS)
+                .thenCompose(route -> fetchResult(node, route, true)
+                        .thenCompose(result -> result.leakProven || route.communityCount == 0
+                                ? CompletableFuture.completedFuture(result)
+                                : fetchResult(node, update, true)));
+    }
+
+    private static CompletableFuture<Result> fetchResult(Node node, Update update, boolean withEvidence) {
         Result[] results = new Result[1];
         return Verification.verifyAll(
                         node.getVerifier().getEventLoop(),
@@ -72,9 +99,7 @@ final class VerdictEndpoints {
                         new Update[] {update},
                         results,
                         withEvidence)
-                .thenApplyAsync(
-                        ignored -> explainResult(node, update, results[0]),
-                        workers.getHandlerPool(request.getAccess()));
+                .thenApply(ignored -> results[0]);
     }
 
     private JsonNode explainResult(Node node, Update update, Result result) {

@@ -7,7 +7,7 @@ import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntFunction;
-import java.util.function.LongSupplier;
+import java.util.function.LongPredicate;
 import org.hopproof.core.path.Update;
 import org.hopproof.verifier.WatchedTable;
 import org.hopproof.verifier.WatchedTable.RouteReport;
@@ -21,9 +21,12 @@ import org.jspecify.annotations.Nullable;
 final class ChangeQueue {
     private static final int CHUNK_BYTES = 1 << 16;
 
+    /** A queued route and the reference to its client's name, without its path. */
+    private static final int BYTES_PER_ROUTE = 48;
+
     private enum Type {
         LEAK,
-        UNINDEXED_LEAK,
+        OMITTED_LEAK,
         LEAK_END,
         SESSION_END,
         MALFORMED
@@ -35,8 +38,8 @@ final class ChangeQueue {
     private record Chunk(ByteBuf changes, Queue<String> clientNames) {}
 
     private final IntFunction<LeakIndex> indexesByAsn;
-    private final AtomicLong usedBytes;
-    private final LongSupplier freeBytes;
+    private final AtomicLong queuedBytes = new AtomicLong();
+    private final LongPredicate hasCapacity;
     private final ArrayDeque<Chunk> chunks = new ArrayDeque<>();
 
     /** These belong to the thread that applies the changes. A session's end is applied one route at a time. */
@@ -46,21 +49,25 @@ final class ChangeQueue {
     private long endingSessionId;
     private int endingAsn;
 
-    /** A leak that starts while {@code freeBytes} is not positive is only counted. */
-    ChangeQueue(IntFunction<LeakIndex> indexesByAsn, AtomicLong usedBytes, LongSupplier freeBytes) {
+    /** While {@code hasCapacity} is false for {@link #getQueuedBytes}, only the ids of a reported leak are queued. */
+    ChangeQueue(IntFunction<LeakIndex> indexesByAsn, LongPredicate hasCapacity) {
         this.indexesByAsn = indexesByAsn;
-        this.usedBytes = usedBytes;
-        this.freeBytes = freeBytes;
+        this.hasCapacity = hasCapacity;
+    }
+
+    /** Returns the memory of the queued routes. */
+    long getQueuedBytes() {
+        return queuedBytes.get();
     }
 
     WatchedTable.Listener createListener(int asn) {
         return new WatchedTable.Listener() {
             @Override
             public void onLeakStart(RouteReport leak) {
-                if (freeBytes.getAsLong() > 0) {
+                if (hasCapacity.test(getQueuedBytes())) {
                     appendRoute(Type.LEAK, asn, leak);
                 } else {
-                    appendChange(Type.UNINDEXED_LEAK, asn, leak.sessionId(), leak.routeId());
+                    appendChange(Type.OMITTED_LEAK, asn, leak.sessionId(), leak.routeId());
                 }
             }
 
@@ -76,7 +83,7 @@ final class ChangeQueue {
 
             @Override
             public void onMalformedRoute(RouteReport route) {
-                if (freeBytes.getAsLong() > 0) {
+                if (hasCapacity.test(getQueuedBytes())) {
                     appendRoute(Type.MALFORMED, asn, route);
                 }
             }
@@ -109,7 +116,7 @@ final class ChangeQueue {
         LeakedPath.encode(output, route, report.result());
         int length = output.writerIndex() - start;
         output.setInt(start - Integer.BYTES, length);
-        usedBytes.addAndGet(RouteRecords.BYTES_PER_ROUTE + length);
+        queuedBytes.addAndGet(BYTES_PER_ROUTE + length);
     }
 
     private synchronized @Nullable Chunk pollChunk() {
@@ -141,7 +148,7 @@ final class ChangeQueue {
         long routeId = input.readLong();
         LeakIndex index = indexesByAsn.apply(asn);
         switch (type) {
-            case UNINDEXED_LEAK -> index.addUnindexedLeak(sessionId, routeId, nowMillis);
+            case OMITTED_LEAK -> index.addOmittedLeak(sessionId, routeId);
             case LEAK_END -> index.removeLeak(sessionId, routeId, nowMillis);
             case SESSION_END -> {
                 endingAsn = asn;
@@ -153,7 +160,7 @@ final class ChangeQueue {
                 RouteKey key = new RouteKey(prefix, sessionId, routeId);
                 byte[] encodedPath = new byte[input.readInt()];
                 input.readBytes(encodedPath);
-                usedBytes.addAndGet(-RouteRecords.BYTES_PER_ROUTE - encodedPath.length);
+                queuedBytes.addAndGet(-BYTES_PER_ROUTE - encodedPath.length);
                 if (type == Type.LEAK) {
                     index.addLeak(key, encodedPath, chunk.clientNames().remove(), nowMillis);
                 } else {

@@ -121,6 +121,18 @@ final class Incident {
         return routes.testFirstPrefix(prefix, prefix::equals);
     }
 
+    /** Returns the key of the first present route with the prefix and the path of {@code update}, or null. */
+    @Nullable
+    RouteKey findRoute(Update update) {
+        Prefix prefix = Prefix.of(update);
+        RouteRecords records = routes.records;
+        int index = routes.findRoute(
+                RouteKey.createLowerBound(prefix),
+                candidate -> !records.getKey(candidate).prefix().equals(prefix)
+                        || records.getPath(candidate).hasPathOf(update));
+        return index >= 0 && records.getKey(index).prefix().equals(prefix) ? records.getKey(index) : null;
+    }
+
     /** An ended incident keeps only its example route. */
     boolean hasRouteWithin(Prefix prefix) {
         return isOpen() ? routes.testFirstPrefix(prefix, prefix::contains) : prefix.contains(examplePrefix);

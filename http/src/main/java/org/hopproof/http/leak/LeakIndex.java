@@ -11,6 +11,8 @@ import java.util.Arrays;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
+import java.util.stream.LongStream;
 import org.hopproof.core.crypto.SecretHash;
 import org.jspecify.annotations.Nullable;
 
@@ -41,6 +43,9 @@ final class LeakIndex {
         /** The leaks that started while the memory limit was reached. They are only counted. */
         final LongOpenHashSet unindexedRouteIds = new LongOpenHashSet(0);
 
+        /** The indexed leaks whose newest report was omitted from the queue. They stay listed with the report before. */
+        final LongOpenHashSet outdatedRouteIds = new LongOpenHashSet(0);
+
         Session() {
             routes.defaultReturnValue(ABSENT);
         }
@@ -50,6 +55,7 @@ final class LeakIndex {
     private final IncidentTable incidents;
     private final LeakEventLog events;
     private final AtomicLong usedBytes;
+    private final BooleanSupplier hasCapacity;
     private final Long2ObjectOpenHashMap<Session> sessions = new Long2ObjectOpenHashMap<>(0);
     private final Map<byte[], LeakedPath> paths = new Object2ObjectOpenCustomHashMap<>(0, PATH_STRATEGY);
     private long routeCount;
@@ -57,17 +63,31 @@ final class LeakIndex {
     private int openIncidentCount;
     private volatile LeakCounts counts = LeakCounts.NONE;
 
-    /** @param usedBytes the memory of all indexes of the host, which this one keeps up to date */
-    LeakIndex(int verifier, IncidentTable incidents, LeakEventLog events, AtomicLong usedBytes) {
+    /**
+     * @param usedBytes the memory of all indexes of the host, which this one keeps up to date
+     * @param hasCapacity whether a further route may be indexed
+     */
+    LeakIndex(
+            int verifier,
+            IncidentTable incidents,
+            LeakEventLog events,
+            AtomicLong usedBytes,
+            BooleanSupplier hasCapacity) {
         this.verifier = verifier;
         this.incidents = incidents;
         this.events = events;
         this.usedBytes = usedBytes;
+        this.hasCapacity = hasCapacity;
     }
 
-    /** Adds a leak, or replaces the report of the same route. {@code encodedPath} is from {@link LeakedPath#encode}. */
+    /** Adds a leak, or replaces the report of the same route, even at the memory limit. {@code encodedPath} is from {@link LeakedPath#encode}. */
     void addLeak(RouteKey key, byte[] encodedPath, String clientName, long nowMillis) {
         Session session = sessions.computeIfAbsent(key.sessionId(), ignored -> new Session());
+        int previousIndex = session.routes.get(key.routeId());
+        if (previousIndex == ABSENT && !hasCapacity.getAsBoolean()) {
+            addOmittedLeak(key.sessionId(), key.routeId());
+            return;
+        }
         LeakedPath path = paths.get(encodedPath);
         if (path == null) {
             path = new LeakedPath(encodedPath);
@@ -75,7 +95,6 @@ final class LeakIndex {
         }
         usedBytes.addAndGet(RouteRecords.BYTES_PER_ROUTE + (path.routeCount++ == 0 ? path.estimateBytes() : 0));
         Incident incident = incidents.selectIncident(path.createLink(verifier), path, key.prefix());
-        int previousIndex = session.routes.get(key.routeId());
         LeakedRoute previous = previousIndex == ABSENT ? null : incidents.records.getRoute(previousIndex);
         boolean isSameLeak = previous != null
                 && previous.incidentId() == incident.id
@@ -111,13 +130,18 @@ final class LeakIndex {
         return routeIds;
     }
 
-    /** Asks the verifier to report up to {@code maxCount} unindexed leaks again, and returns their number. */
-    int requestUnindexedLeaks(LeakTracker.ReportRequester requester, int maxCount) {
+    /**
+     * Asks the verifier to report up to {@code maxCount} leaks again: the outdated ones, and the unindexed ones unless
+     * the index is full. Returns their number.
+     */
+    int requestOmittedLeaks(LeakTracker.ReportRequester requester, int maxCount) {
         int count = 0;
         for (Long2ObjectMap.Entry<Session> session : sessions.long2ObjectEntrySet()) {
-            long[] routeIds = session.getValue()
-                    .unindexedRouteIds
-                    .longStream()
+            long[] routeIds = LongStream.concat(
+                            session.getValue().outdatedRouteIds.longStream(),
+                            hasCapacity.getAsBoolean()
+                                    ? session.getValue().unindexedRouteIds.longStream()
+                                    : LongStream.empty())
                     .limit(maxCount - count)
                     .toArray();
             if (routeIds.length > 0) {
@@ -128,11 +152,14 @@ final class LeakIndex {
         return count;
     }
 
-    void addUnindexedLeak(long sessionId, long routeId, long nowMillis) {
+    /** Records that a route leaks, without its report. */
+    void addOmittedLeak(long sessionId, long routeId) {
         Session session = sessions.computeIfAbsent(sessionId, ignored -> new Session());
-        removeRoute(session, routeId, nowMillis, false);
-        session.unindexedRouteIds.add(routeId);
-        unindexedRouteCount++;
+        if (session.routes.containsKey(routeId)) {
+            session.outdatedRouteIds.add(routeId);
+        } else if (session.unindexedRouteIds.add(routeId)) {
+            unindexedRouteCount++;
+        }
     }
 
     void removeLeak(long sessionId, long routeId, long nowMillis) {
@@ -147,6 +174,7 @@ final class LeakIndex {
 
     private void removeRoute(Session session, long routeId, long nowMillis, boolean isEnd) {
         unindexedRouteCount -= session.unindexedRouteIds.remove(routeId) ? 1 : 0;
+        session.outdatedRouteIds.remove(routeId);
         int index = session.routes.remove(routeId);
         if (index == ABSENT) {
             return;

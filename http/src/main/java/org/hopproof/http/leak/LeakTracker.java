@@ -16,6 +16,8 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
+import org.hopproof.core.path.Update;
 import org.hopproof.net.Clock;
 import org.hopproof.net.HttpUrls;
 import org.hopproof.net.TaskGuard;
@@ -38,7 +40,7 @@ public final class LeakTracker implements AutoCloseable {
     private static final int POLL_MILLIS = 50;
     private static final int SAVE_MILLIS = 1000;
 
-    /** Each request for unindexed leaks makes the verifiers evaluate up to this many paths. */
+    /** Each request for omitted reports makes the verifiers evaluate up to this many paths. */
     private static final int MAX_REINDEX_COUNT = 16_384;
 
     private static final int REINDEX_MILLIS = 3000;
@@ -47,13 +49,18 @@ public final class LeakTracker implements AutoCloseable {
     private static final int MAX_SLICE_CHANGE_COUNT = 16_384;
 
     /**
-     * @param maxBytes the memory of the queue and the indexes, past which a new leak is only counted
-     * @param heap the budget that they share with the host's other tables
+     * @param maxBytes the memory of the indexes, past which a new leak is only counted
+     * @param heap the budget that they and the queue share with the host's other tables
      * @param firstRetryDelay the webhook's delay after a failure, which doubles with each further one
      */
     record Limits(long maxBytes, HeapBudget heap, Duration firstRetryDelay) {
         long getFreeBytes(long usedBytes) {
             return Math.min(maxBytes - usedBytes, heap.getFreeBytes());
+        }
+
+        /** The queue has the indexes' free memory, and at least an eighth of {@code maxBytes} to update full ones. */
+        boolean hasQueueCapacity(long usedBytes, long queuedBytes) {
+            return queuedBytes < maxBytes / 8 || getFreeBytes(usedBytes + queuedBytes) > 0;
         }
     }
 
@@ -69,7 +76,7 @@ public final class LeakTracker implements AutoCloseable {
     private final LeakEventLog events = new LeakEventLog();
     private final Map<Integer, LeakIndex> indexes = new HashMap<>();
     private final Clock clock;
-    private final ChangeQueue changes;
+    final ChangeQueue changes;
     private final IncidentTable incidents;
     private final @Nullable Webhook webhook;
     private final long lastRestoredId;
@@ -103,9 +110,11 @@ public final class LeakTracker implements AutoCloseable {
             Limits limits,
             ReportRequester requester) {
         this.clock = clock;
-        limits.heap().addUsage(usedBytes::get);
         changes = new ChangeQueue(
-                asn -> Objects.requireNonNull(indexes.get(asn)), usedBytes, () -> limits.getFreeBytes(usedBytes.get()));
+                asn -> Objects.requireNonNull(indexes.get(asn)),
+                queuedBytes -> limits.hasQueueCapacity(usedBytes.get(), queuedBytes));
+        limits.heap().addUsage(usedBytes::get);
+        limits.heap().addUsage(changes::getQueuedBytes);
         incidents = new IncidentTable(settings, clock);
         String url = settings.webhookUrl();
         webhook = url == null
@@ -117,26 +126,23 @@ public final class LeakTracker implements AutoCloseable {
                         incidents.changedIncidents::add);
         restoreHistory(dataDirectory);
         lastRestoredId = incidents.getLastId();
-        asns.forEach(asn -> indexes.put(asn, new LeakIndex(asn, incidents, events, usedBytes)));
+        BooleanSupplier hasCapacity = () -> limits.getFreeBytes(usedBytes.get()) > 0;
+        asns.forEach(asn -> indexes.put(asn, new LeakIndex(asn, incidents, events, usedBytes, hasCapacity)));
         executor.scheduleWithFixedDelay(
                 TaskGuard.guardTask(this::applyChanges), POLL_MILLIS, POLL_MILLIS, TimeUnit.MILLISECONDS);
         executor.scheduleWithFixedDelay(
                 TaskGuard.guardTask(this::saveAndNotify), SAVE_MILLIS, SAVE_MILLIS, TimeUnit.MILLISECONDS);
         executor.scheduleWithFixedDelay(
-                TaskGuard.guardTask(() -> requestUnindexedLeaks(requester, limits)),
+                TaskGuard.guardTask(() -> requestOmittedLeaks(requester)),
                 REINDEX_MILLIS,
                 REINDEX_MILLIS,
                 TimeUnit.MILLISECONDS);
     }
 
-    /** Waits until half of the memory is free, since a report takes more of it in the queue than in the index. */
-    private void requestUnindexedLeaks(ReportRequester requester, Limits limits) {
-        long currentBytes = usedBytes.get();
-        int remainingCount = currentBytes < limits.getFreeBytes(currentBytes) ? MAX_REINDEX_COUNT : 0;
+    private void requestOmittedLeaks(ReportRequester requester) {
+        int remainingCount = MAX_REINDEX_COUNT;
         for (LeakIndex index : indexes.values()) {
-            if (remainingCount > 0 && index.getCounts().unindexedRouteCount() > 0) {
-                remainingCount -= index.requestUnindexedLeaks(requester, remainingCount);
-            }
+            remainingCount -= index.requestOmittedLeaks(requester, remainingCount);
         }
     }
 
@@ -231,6 +237,19 @@ public final class LeakTracker implements AutoCloseable {
                     return new RoutePage(asn, incidents.getIncidents(asn).values(), query);
                 },
                 executor);
+    }
+
+    /** Returns {@code update} with the link tokens of the listed leak that has its prefix and path, if there is one. */
+    public CompletableFuture<Update> attachListedTokens(Node node, Update update) {
+        return CompletableFuture.supplyAsync(
+                        () -> incidents.getIncidents(node.getAsn()).values().stream()
+                                .map(incident -> incident.findRoute(update))
+                                .filter(Objects::nonNull)
+                                .findFirst(),
+                        executor)
+                .thenCompose(found -> found.map(
+                                key -> node.getWatchedTable().attachLeakTokens(key.sessionId(), key.routeId(), update))
+                        .orElse(CompletableFuture.completedFuture(update)));
     }
 
     public LeakEventLog getEvents() {

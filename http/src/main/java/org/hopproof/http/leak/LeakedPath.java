@@ -2,6 +2,7 @@ package org.hopproof.http.leak;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import java.util.Arrays;
 import org.hopproof.core.path.Role;
 import org.hopproof.core.path.Update;
 import org.hopproof.core.verdict.Result;
@@ -63,6 +64,11 @@ final class LeakedPath {
         Result result = new Result();
         ResultCodec.readResult(input, encoded.length, result);
         return new DecodedPath(route, result);
+    }
+
+    boolean hasPathOf(Update update) {
+        Update route = decode().route();
+        return Arrays.equals(route.path, 0, route.pathLength, update.path, 0, update.pathLength);
     }
 
     byte[] getEncoded() {

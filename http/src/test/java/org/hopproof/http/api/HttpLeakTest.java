@@ -13,6 +13,7 @@ import java.io.BufferedReader;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import org.hopproof.core.path.LinkTokens;
 import org.hopproof.core.path.Role;
 import org.hopproof.core.path.Update;
 import org.hopproof.formats.text.PolicyChange;
@@ -111,6 +112,53 @@ class HttpLeakTest extends HttpTestBase {
                 .hasSize(2);
         assertThat(client.get("leaks?leaker=" + LEAKER, JsonNode.class).path("routes"))
                 .isEmpty();
+    }
+
+    @Test
+    void provesAListedLeakWithItsRoutesTokensWhenOnlySealedAnswersAreAvailable() throws Exception {
+        Update route = createRoute("192.0.2.0/24", Role.PROVIDER, LEAKED_PATH);
+        for (int index = 0; index < route.pathLength; index++) {
+            fixture.host
+                    .findNode(route.path[index])
+                    .getProver()
+                    .setSealing(true)
+                    .join();
+        }
+        for (int index = 1; index < route.pathLength; index++) {
+            attachToken(route, route.path[index], route.path[index - 1], LinkTokens.EXPORT_MARKER);
+            attachToken(route, route.path[index - 1], route.path[index], LinkTokens.IMPORT_MARKER);
+        }
+        for (int index = 0; index < route.pathLength; index++) {
+            fixture.host
+                    .findNode(route.path[index])
+                    .getBudget()
+                    .setBlocked(VERIFIER, true)
+                    .join();
+        }
+        router.accept(session -> session.announce(1, route));
+        awaitLeakCount(1);
+        String example = client.get("incidents", JsonNode.class)
+                .at("/incidents/0/example/route")
+                .toString();
+
+        JsonNode result = waitUntil(
+                () -> Json.MAPPER.readTree(fixture.sendAsOperator("POST", "verify?text=true&evidence=true", example)
+                        .body()),
+                response -> response.path("leak_proven").asBoolean());
+
+        assertThat(result.path("evidence")).isNotEmpty();
+        assertThat(result.toString()).doesNotContain("communities");
+        assertThat(client.get("verify?evidence=true&path=" + LEAKED_PATH, JsonNode.class)
+                        .path("leak_proven")
+                        .asBoolean())
+                .isFalse();
+    }
+
+    private void attachToken(Update route, int asn, int neighbor, int marker) {
+        var budget = fixture.host.findNode(asn).getBudget();
+        LinkTokens.attachToken(route, asn, marker, budget.findLinkToken(neighbor));
+        int secondMarker = marker + LinkTokens.IMPORT_SECOND_MARKER - LinkTokens.IMPORT_MARKER;
+        LinkTokens.attachToken(route, asn, secondMarker, budget.findSecondHalf(neighbor));
     }
 
     @Test

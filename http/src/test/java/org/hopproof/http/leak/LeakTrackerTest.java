@@ -401,6 +401,46 @@ class LeakTrackerTest {
         assertThat(listPrefixes(0, 0, null)).hasSize(1);
     }
 
+    /** Reports the leaks from {@code startId} to {@code endId}, and lets the tracker apply each. */
+    private void reportLeaks(int startId, int endId, int leaker) {
+        for (int id = startId; id < endId; id++) {
+            listener.onLeakStart(createLeak(1, id, formatPrefix(id), leaker, 30));
+            listIncidents();
+        }
+    }
+
+    @Test
+    void keepsListedLeaksThatAreReportedAgainAtTheMemoryLimit() throws Exception {
+        startTracker(false, 100_000);
+        reportLeaks(0, 1000, 20);
+        List<String> listedPrefixes = listPrefixes(0, 0, null);
+        assertThat(listedPrefixes).hasSizeBetween(700, 800);
+
+        // Queued faster than they are applied, since the tracker's thread needs the lock of the queue.
+        synchronized (tracker.changes) {
+            IntStream.range(0, 1000).forEach(id -> listener.onLeakStart(createLeak(1, id, formatPrefix(id), 21, 30)));
+        }
+
+        assertThat(listPrefixes(0, 0, null)).isEqualTo(listedPrefixes);
+        assertThat(tracker.getCounts(VERIFIER).routeCount()).isEqualTo(1000);
+        int outdatedCount = listPrefixes(20, 0, null).size();
+        assertThat(outdatedCount).isPositive();
+        waitUntil(requestedRouteIds::size, count -> count == outdatedCount);
+        List.copyOf(requestedRouteIds).forEach(id -> reportLeaks(id.intValue(), id.intValue() + 1, 21));
+        assertThat(listPrefixes(21, 0, null)).isEqualTo(listedPrefixes);
+    }
+
+    @Test
+    void requestsUnlistedLeaksWhenTheIndexIsStillMoreThanHalfFull() throws Exception {
+        startTracker(false, 100_000);
+        reportLeaks(0, 800, 20);
+        assertThat(tracker.getCounts(VERIFIER).unindexedRouteCount()).isPositive();
+
+        IntStream.range(0, 100).forEach(id -> listener.onLeakEnd(1, id));
+
+        waitUntil(() -> requestedRouteIds.contains(799L), isRequested -> isRequested);
+    }
+
     @Test
     void listsALeakOnlyOnceTheHostsOtherTablesLeaveMemory() throws Exception {
         AtomicLong otherBytes = new AtomicLong(heap.getFreeBytes());

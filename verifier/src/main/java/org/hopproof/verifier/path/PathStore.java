@@ -5,6 +5,7 @@ import java.util.Arrays;
 import org.hopproof.core.path.LinkTokens;
 import org.hopproof.core.path.NormalizedPath;
 import org.hopproof.core.path.Role;
+import org.hopproof.core.path.Update;
 
 /**
  * Paths with their link tokens, as variable-length records in pages, so that growth copies nothing. A path's id is the
@@ -177,6 +178,24 @@ public class PathStore {
                         && LinkTokens.getMarker(page[offset + 1]) == LinkTokens.EXPORT_MARKER - (endIndex & 1)) {
                     candidates.add(LinkTokens.getToken(page[offset + 1], page[offset + 2]));
                 }
+            }
+        }
+    }
+
+    /** Adds the communities of the path's tokens to {@code update}, except for ambiguous second halves. */
+    public final void attachTokens(int id, Update update) {
+        LongArrayList candidates = new LongArrayList();
+        for (int endIndex = 0; endIndex < 2 * (getLength(id) - 1); endIndex++) {
+            int network = getAsn(id, (endIndex + 1) >> 1);
+            candidates.clear();
+            listCandidates(id, endIndex, candidates);
+            for (int index = 0; index < candidates.size(); index++) {
+                LinkTokens.attachToken(
+                        update, network, LinkTokens.EXPORT_MARKER - (endIndex & 1), candidates.getLong(index));
+            }
+            long secondHalf = getTokenHalf(id, endIndex, 1);
+            if (secondHalf != AMBIGUOUS) {
+                LinkTokens.attachToken(update, network, LinkTokens.EXPORT_SECOND_MARKER - (endIndex & 1), secondHalf);
             }
         }
     }

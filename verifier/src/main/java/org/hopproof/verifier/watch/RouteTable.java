@@ -5,8 +5,12 @@ import static org.hopproof.verifier.watch.WatchedPaths.DEFERRED;
 import static org.hopproof.verifier.watch.WatchedPaths.EVALUATING;
 import static org.hopproof.verifier.watch.WatchedPaths.MIXED;
 import static org.hopproof.verifier.watch.WatchedPaths.NO_ROUTE;
+import static org.hopproof.verifier.watch.WatchedPaths.REPORT_DUE;
 import static org.hopproof.verifier.watch.WatchedPaths.RETRY;
 
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import it.unimi.dsi.fastutil.longs.LongSets;
 import java.util.concurrent.CompletableFuture;
 import org.hopproof.core.path.NormalizedPath;
 import org.hopproof.core.path.Update;
@@ -53,6 +57,8 @@ public final class RouteTable extends PathSource {
 
     private enum Change {
         NONE,
+        /** Only the leaks in {@link #requestedRouteIds} are reported again. */
+        REQUESTED_REPORTS,
         /** A leak is reported again, and the result is pushed to the routes that were told another code. */
         DETAILS,
         /** The result is pushed to every route. */
@@ -78,6 +84,7 @@ public final class RouteTable extends PathSource {
     final RouteRefresher refresher;
     private final WatchScheduler watcher;
     private final Listener listener;
+    private LongSet requestedRouteIds = LongSets.EMPTY_SET;
     private int leakCount;
     private long reportedBytes;
     private int readerCount;
@@ -130,15 +137,25 @@ public final class RouteTable extends PathSource {
             return;
         }
         watcher.log.refresh();
+        // A set shrinks with each removal, but not below its initial capacity.
+        requestedRouteIds = new LongOpenHashSet(0);
         for (long routeId : routeIds) {
             int pathId = routes.findLeakedPath(routeId);
             if (pathId != WatchedPaths.NO_PATH) {
-                // The next result then counts as one with other citations.
-                paths.setLeak(pathId, 0, paths.getLeakHopHash(pathId), paths.getCitedEnds(pathId));
+                requestedRouteIds.add(routeId);
+                paths.setFlags(pathId, REPORT_DUE, true);
                 if (!paths.hasFlag(pathId, EVALUATING)) {
                     refresher.scheduleRetry(pathId);
                 }
             }
+        }
+    }
+
+    /** Adds the tokens of a leaking route to {@code update}, if this is the table of {@code sessionId}. */
+    public void attachLeakTokens(long sessionId, long routeId, Update update) {
+        int pathId = sessionId == listener.getSessionId() ? routes.findLeakedPath(routeId) : WatchedPaths.NO_PATH;
+        if (pathId != WatchedPaths.NO_PATH) {
+            paths.attachTokens(pathId, update);
         }
     }
 
@@ -195,6 +212,10 @@ public final class RouteTable extends PathSource {
             if (oldCode != ResultCodes.AWAITING && change == Change.NONE) {
                 break;
             }
+            boolean isRequested = !requestedRouteIds.isEmpty() && requestedRouteIds.remove(routes.getRouteId(route));
+            if (oldCode != ResultCodes.AWAITING && change == Change.REQUESTED_REPORTS && !isRequested) {
+                continue;
+            }
             if (keepsOldResult) {
                 paths.setFlags(pathId, MIXED, true);
             }
@@ -214,6 +235,7 @@ public final class RouteTable extends PathSource {
     private Change storeResult(Evaluation evaluation, Result result, int resultCode) {
         int pathId = evaluation.getPathId();
         boolean isMixed = paths.hasFlag(pathId, MIXED);
+        boolean isReportDue = paths.hasFlag(pathId, REPORT_DUE);
         boolean isSameCode = resultCode == paths.getResultCode(pathId) && !isMixed;
         paths.setResult(pathId, resultCode, findPeeringHop(result, evaluation.path.getHopCount()));
         paths.setFlags(pathId, DECIDED, result.verdict == Verdict.VALID || result.leakProven);
@@ -222,7 +244,7 @@ public final class RouteTable extends PathSource {
         }
         int citationHash = LeakSummary.hashCitations(result);
         if (isSameCode && citationHash == paths.getCitationHash(pathId)) {
-            return Change.NONE;
+            return isReportDue ? Change.REQUESTED_REPORTS : Change.NONE;
         }
         int leakHopHash = LeakSummary.hashLeakHops(result, evaluation.path.getRole());
         boolean hasSameLeakHops = leakHopHash == paths.getLeakHopHash(pathId) && !isMixed;

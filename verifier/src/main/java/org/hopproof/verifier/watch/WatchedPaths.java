@@ -39,6 +39,9 @@ final class WatchedPaths extends PathStore {
     /** The last result lacked an answer that another route's link tokens might get. */
     static final int LACKS_TOKEN = 256;
 
+    /** A listener awaits another report of some of the path's leaks. */
+    static final int REPORT_DUE = 4096;
+
     /** Shifts each of the three retry flags to the one that says that the id is in its {@link RetryQueue}. */
     static final int QUEUED_SHIFT = 3;
 
