@@ -20,6 +20,8 @@ A limit of 1,000,000 paths for each event loop was rejected: it leaves the furth
 which ends any number of verdicts at once. Tables share the event loop equally, so a small one beside a large one finishes. A scan within 5 s of its deadline starts at once and gets most of the loop,
 and the expiry scan also covers the paths that wait for a peering's window. After a pause of over 2 s no session is closed for 5 s, since the pause made the scans late.
 
+**Result.** One run each on 2 threads, at a load average of about 100. All 3,000,000 leaks stood at 22.7 s, 1,789,027 at 27.7 s, and the connection closed at 27.8 s. 400,000 ended between 22.6 and 24.6 s, and theirs stayed open.
+
 **Another early end.** An epoch that joined the scan of a waiting ASPA or own change took its expiry, of 0 or 2 s. The scan now takes the later expiry, as far as its deadline allows.
 
 **Cost.** Availability past about 1,000,000 paths of one event loop whose refresh fails: the session's unaffected verdicts end too, and its client must connect and announce again.
