@@ -2,6 +2,8 @@ package org.hopproof.daemon;
 
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
 import org.hopproof.core.BadInputException;
@@ -22,12 +24,13 @@ import org.slf4j.Logger;
 
 /** A host's BGP and BMP listeners, with the threads that run their sessions. Thread-safe. */
 final class RouterServer implements AutoCloseable {
-    /** Listeners take the loops in turn. A loop's thread starts only when it gets one. */
+    /** BMP listeners and networks' BGP speakers take the loops in turn. A loop's thread starts only when it gets one. */
     private static final int THREAD_COUNT = 8;
 
     private final Transport transport = new Transport("router", THREAD_COUNT, Transport.Interceptor.NONE);
     private final RouterMemory memory;
     private final List<RouterListener> listeners = new CopyOnWriteArrayList<>();
+    private final Map<Long, BgpSpeaker> speakersByAsn = new ConcurrentHashMap<>();
     private final Host host;
     private final Logger log;
 
@@ -38,7 +41,9 @@ final class RouterServer implements AutoCloseable {
     }
 
     RouterListener listen(BgpSettings settings, Consumer<EnforcedRouter> routerRegistry) throws IOException {
-        return addListener(BgpSpeaker.start(settings, createContext(getNode("bgp", settings.asn())), routerRegistry));
+        BgpSpeaker speaker = speakersByAsn.computeIfAbsent(
+                settings.asn(), asn -> new BgpSpeaker(createContext(getNode("bgp", asn))));
+        return addListener(speaker.startListener(settings, routerRegistry));
     }
 
     RouterListener listen(BmpSettings settings) throws IOException {

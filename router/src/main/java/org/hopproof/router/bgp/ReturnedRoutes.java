@@ -396,7 +396,10 @@ final class ReturnedRoutes {
         if (rejectedIndex != ABSENT) {
             alternatives = target.isStrict ? List.of() : findAlternatives(target);
             if (target.isStrict ? !hasAcceptedSibling() : alternatives.isEmpty()) {
-                if (isEnforced && !target.isStrict && !wasUnrouted && deferPrefix(rejectedIndex)) {
+                if (isEnforced
+                        && !target.isStrict
+                        && (!wasUnrouted || startsRejection())
+                        && deferPrefix(rejectedIndex)) {
                     return;
                 }
                 flags[rejectedIndex] |= UNROUTED;
@@ -446,6 +449,13 @@ final class ReturnedRoutes {
             limit.removePrefix();
         }
         return wasUnrouted;
+    }
+
+    /** Returns whether the loaded prefix, which the limit has counted while it kept its routes, now loses them. */
+    private boolean startsRejection() {
+        return !limit.isExceeded()
+                && !fibSuppression.isDetected()
+                && siblings.intStream().noneMatch(index -> RouteVerdict.isRejected((byte) returnedStates[index]));
     }
 
     private boolean hasAcceptedSibling() {
@@ -500,7 +510,7 @@ final class ReturnedRoutes {
                 }
             }
         }
-        return Alternatives.selectRoutes(alternatives);
+        return Alternatives.selectRoutes(alternatives, target.mayBeFrr);
     }
 
     /**

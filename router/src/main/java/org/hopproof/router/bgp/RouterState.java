@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 final class RouterState implements EnforcedRouter {
     private final String address;
     private final EventLoop eventLoop;
-    private final Collection<RouterState> listenerRouters;
+    private final Collection<RouterState> networkRouters;
     private EnforcementRules rules;
     private Mode mode;
     private volatile RouterEnforcement status;
@@ -33,12 +33,12 @@ final class RouterState implements EnforcedRouter {
     private @Nullable BgpSession verdictSession;
     private @Nullable VerdictSender sender;
 
-    /** {@code listenerRouters} are all routers of the listener, which share {@code eventLoop}. */
+    /** {@code networkRouters} are all routers of the network, which share {@code eventLoop}. */
     RouterState(
-            InetAddress address, EnforcementRules rules, EventLoop eventLoop, Collection<RouterState> listenerRouters) {
+            InetAddress address, EnforcementRules rules, EventLoop eventLoop, Collection<RouterState> networkRouters) {
         this.address = NetUtil.toAddressString(address);
         this.eventLoop = eventLoop;
-        this.listenerRouters = listenerRouters;
+        this.networkRouters = networkRouters;
         this.rules = rules;
         mode = rules.getRouterMode(this.address);
         status = RouterEnforcement.createEmpty(this.address, mode);
@@ -79,7 +79,7 @@ final class RouterState implements EnforcedRouter {
 
     /** Returns whether another router has a usable eBGP route for {@code prefix} whose path hash passes the filter. */
     boolean hasRouteAtOtherRouter(Update prefix, IntPredicate pathHashFilter) {
-        for (RouterState other : listenerRouters) {
+        for (RouterState other : networkRouters) {
             if (other != this
                     && other.routes != null
                     && other.routes.hasAcceptedExternalRoute(prefix, pathHashFilter)) {

@@ -10,6 +10,8 @@ import java.util.List;
 import java.util.Queue;
 import org.hopproof.formats.bgp.Family;
 import org.hopproof.formats.bgp.OpenMessage;
+import org.hopproof.router.enforcement.Mode;
+import org.hopproof.router.enforcement.RejectedRoute.Action;
 import org.junit.jupiter.api.Test;
 import org.slf4j.event.Level;
 import org.slf4j.event.SubstituteLoggingEvent;
@@ -108,6 +110,20 @@ class AlternativesTest extends BgpSessionTestBase {
     }
 
     @Test
+    void onlyFrrPrefersAnotherMembersRouteToAnEqualIbgpRoute() {
+        String memberRoute =
+                ORIGIN + NEXT_HOP + encodeAttribute(0x40, 2, encodeSegment(3, 65002) + encodeSegment(2, 7));
+        assertThat(listCopies(memberRoute, memberRoute + REFLECTION)).containsExactlyInAnyOrder("+1", "+2");
+        TestRouter frr = establish(open -> open.hasHostname = true);
+        frr.receiveMessages();
+        assertThat(exchange(frr, encodeRoute(1, memberRoute) + encodeRoute(2, memberRoute + REFLECTION) + LEAK))
+                .containsExactly("+1 192.0.2.0/24 7 [64510, 7908, 5]", REJECTION);
+        String preference = encodeAttribute(0x40, 5, encodeInts(200));
+        assertThat(exchange(frr, encodeRoute(2, memberRoute + preference + REFLECTION)))
+                .contains("+2 192.0.2.0/24 7 [64510, 7908, 6]");
+    }
+
+    @Test
     void anIbgpRouteNeverUsesAnAliasWhichMayBeAnotherRouters() {
         String attributes =
                 ORIGIN + encodeAttribute(0x40, 2, encodeSegment(2, 7)) + REFLECTION + encodeCommunities(ASN, 9236, 10);
@@ -167,6 +183,32 @@ class AlternativesTest extends BgpSessionTestBase {
         assertThat(exchange(router, encodeRoute(1, attributes + encodeAttribute(0x40, 3, "c0000008"))))
                 .containsExactly("+1 192.0.2.0/24 7 [64510, 7909, 1007, 64510, 7908, 6]");
         assertThat(router.receivedHex).contains("fd007908" + "00".repeat(11) + "07");
+    }
+
+    /** Returns a router whose prefix has a valid route at another router. */
+    private TestRouter establishBesideValidRoute() {
+        TestRouter other = new TestRouter(new BgpSession(settings, configuredRouter, createState()));
+        exchange(other, encodeOpen(createOpen(ASN, ALL, ALL)) + KEEPALIVE + ROUTE);
+        return establish(ALL, ALL);
+    }
+
+    @Test
+    void theEndOfReportOnlyWaitsForAnotherRoutersRoute() {
+        TestRouter router = establishBesideValidRoute();
+        applyRules(router, Mode.REPORT_ONLY, 9);
+        exchange(router, LEAK);
+        assertThat(applyRules(router, Mode.ENFORCE, 9)).isEmpty();
+        assertThat(exchange(router, ROUTE)).containsExactly(ALTERNATIVE, REJECTION);
+    }
+
+    @Test
+    void aPrefixOverTheLimitStaysCountedAndThenWaitsForAnotherRoutersRoute() {
+        TestRouter router = establishBesideValidRoute();
+        applyRules(router, Mode.REPORT_ONLY, 1);
+        exchange(router, LEAK + encodeUpdate("", encodePath(LEAKER), "00000007" + OTHER_PREFIX));
+        assertThat(applyRules(router, Mode.ENFORCE, 1)).isEmpty();
+        assertThat(listActions()).containsExactly(Action.OVER_LIMIT, Action.OVER_LIMIT);
+        assertThat(applyRules(router, Mode.ENFORCE, 9)).containsExactly("+7 203.0.113.0/24 [64510, 7908, 2]");
     }
 
     /** A rejection that depends on another router's routes changes those routes, and so oscillates. */

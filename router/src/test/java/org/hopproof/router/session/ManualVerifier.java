@@ -53,7 +53,7 @@ public final class ManualVerifier implements Verifier {
 
     private final List<Runnable> timerTasks = new ArrayList<>();
 
-    /** Runs the tasks that were scheduled on the verifier's loops before the call. */
+    /** Runs the tasks that were scheduled before the call. */
     public void runTimerTasks() {
         List<Runnable> dueTasks = List.copyOf(timerTasks);
         timerTasks.clear();
@@ -73,9 +73,6 @@ public final class ManualVerifier implements Verifier {
 
         @Override
         public ScheduledFuture<?> schedule(Runnable task, long delay, TimeUnit unit) {
-            if (this == routerLoop) {
-                return super.schedule(task, delay, unit);
-            }
             timerTasks.add(task);
             return null;
         }
