@@ -28,7 +28,10 @@ If one is answered 30 ms before any route of the questions, it carries them for 
 | [A cut link and a slow alternative](bug-cut-link-pins-slow-relay.md) | 223 | 7 |
 
 The overdue route gets no probe: its answer would end that route's avoidance, which a relay that drops only questions could use.
-So by reading, a slow route whose late reply beats the probes is still left only once the round trips show it. That takes a fast route of about 40 ms or more.
+
+**Still open.** With the prover 60 ms from its relays, the two slow links caused 100 timeouts, nearly all in the first 4 s (one run). By reading, a distant host's retry timer is longer than
+the gaps that the new delay causes, so its late replies keep arriving and no search starts. A fix must start one at a late reply, and tell a slow route from a busy host.
+`SlowRelayTest.questionsFindTheOnlyFastRouteWhileLateRepliesKeepArriving` is expected to fail.
 
 **Cost.** A relay probe crosses one link between relays, and each event loop sends one empty message in 30 s to a prover that has a slow link. Up to three empty messages for each silence of a host. Not measured.
 

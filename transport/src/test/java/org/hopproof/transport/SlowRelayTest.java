@@ -18,11 +18,13 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.BiFunction;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import org.hopproof.net.KnownIssue;
 import org.hopproof.net.Polling;
 import org.hopproof.relay.link.Frames;
 import org.hopproof.relay.link.RoundTripEstimator;
 import org.hopproof.relay.link.Timing;
 import org.hopproof.transport.TransportFixture.TestHost;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -278,6 +280,44 @@ class SlowRelayTest {
                                         querier.fetchOutcome(PROVER, subject).equals(answered(subject)))
                         && lostReplyCount.get() == 0;
             });
+        }
+    }
+
+    /** As above, but the delay of the other routes grows in steps that are too short to count as silence. */
+    @Test
+    @KnownIssue
+    void questionsFindTheOnlyFastRouteWhileLateRepliesKeepArriving() throws Exception {
+        ScheduledExecutorService delayer = Executors.newSingleThreadScheduledExecutor();
+        try (TransportFixture fixture = new TransportFixture(4)) {
+            TestHost querier = fixture.startHost(1, 0, 1);
+            fixture.startHost(PROVER, 2, 3);
+            querier.warmUp(PROVER);
+            AtomicInteger delayMillis = new AtomicInteger();
+            AtomicBoolean isLastReplyFast = new AtomicBoolean();
+            querier.filter = (relay, frame) -> {
+                if (frame[Frames.TYPE] != Frames.REPLIES) {
+                    return List.of(frame);
+                }
+                isLastReplyFast.set(relay == 1 && ByteBuffer.wrap(frame).getInt(Frames.SOURCE_RELAY) == 2);
+                delayer.schedule(
+                        () -> querier.injectFrames(relay, List.of(frame)),
+                        isLastReplyFast.get() ? 0 : delayMillis.get(),
+                        TimeUnit.MILLISECONDS);
+                return List.of();
+            };
+
+            for (int step = 0; step < 2 * DELAY_MILLIS; step++) {
+                delayMillis.set(Math.min(step, DELAY_MILLIS));
+                querier.sendQuestions(1, PROVER, step);
+                LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(Timing.TIMER_MILLIS));
+            }
+
+            querier.filter = (relay, frame) -> List.of(frame);
+            querier.eventLoop.submit(delayer::shutdown).sync();
+            delayer.awaitTermination(60, TimeUnit.SECONDS);
+            assertThat(isLastReplyFast).isTrue();
+        } finally {
+            delayer.shutdownNow();
         }
     }
 
