@@ -83,6 +83,14 @@ public final class NodeConfig {
 
     private Path baseDirectory = Path.of("");
 
+    /** Returns the defaults, for a node that has no configuration file and keeps all its files in {@code directory}. */
+    static NodeConfig createInDirectory(Path directory) {
+        NodeConfig config = new NodeConfig();
+        config.baseDirectory = directory.toAbsolutePath();
+        config.dataDirectory = config.baseDirectory.toString();
+        return config;
+    }
+
     public static NodeConfig load(Path file) throws IOException {
         NodeConfig config = Json.readFile(Json.TOML, file, NodeConfig.class);
         if (Files.readString(file).replace("\uFEFF", "").isBlank()) {

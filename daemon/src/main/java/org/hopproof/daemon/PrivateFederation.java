@@ -38,8 +38,7 @@ public final class PrivateFederation implements Closeable {
             log.listAsns(IntStream.range(FIRST_NON_MEMBER_ASN, FIRST_NON_MEMBER_ASN + nonMemberCount)
                     .toArray());
             log.admit(networks.stream().map(ProvisionedNetwork::admission).toList());
-            NodeConfig config = new NodeConfig();
-            config.dataDirectory = directory.toString();
+            NodeConfig config = NodeConfig.createInDirectory(directory);
             config.peerListen = ANY_PORT;
             config.streamListen = ANY_PORT;
             config.http = HttpSettings.of(ANY_PORT);

@@ -2,6 +2,7 @@ package org.hopproof.daemon;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.EnumSet;
 import java.util.List;
@@ -19,6 +20,8 @@ import org.hopproof.log.client.InMemoryLog;
 import org.hopproof.net.Address;
 import org.hopproof.net.Environment;
 import org.hopproof.net.Identity;
+import org.hopproof.net.Polling;
+import org.hopproof.prover.replication.AdmissionFile;
 import org.hopproof.prover.store.Provisioning;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -50,6 +53,15 @@ class WarmUpTest {
         }
     }
 
+    /** A node's working directory holds its own rejoin file and admission request, which the warm-up must not manage. */
+    @Test
+    void keepsTheFilesBesideItsConfigurationInItsOwnDirectory() throws Exception {
+        List<Policy> policies = List.of(new Policy(1, new int[0], new int[0], new int[0]));
+        try (var federation = new PrivateFederation(policies, 0, Environment.SYSTEM)) {
+            Polling.waitUntil(() -> Files.exists(federation.getDataDirectory().resolve(AdmissionFile.FILE_NAME)));
+        }
+    }
+
     @Test
     void heavyRealTrafficEndsThePrivateLoad() {
         NodeConfig config = new NodeConfig();
@@ -68,8 +80,7 @@ class WarmUpTest {
         var networks =
                 Provisioning.provisionHost(directory, List.of(new Policy(1, new int[0], new int[0], new int[0])));
         log.admit(List.of(networks.get(0).admission()));
-        NodeConfig config = new NodeConfig();
-        config.dataDirectory = directory.toString();
+        NodeConfig config = NodeConfig.createInDirectory(directory);
         config.peerListen = new Address("127.0.0.1", 0);
         config.streamListen = config.peerListen;
         config.http = HttpSettings.of(config.peerListen);
