@@ -499,4 +499,20 @@ Then `promises/run-local` ran three times, on one machine of 32 cores that other
 
 In the first run one key rotation [never finished](bug-rotation-restarted-by-takeovers.md), which the checker does not count as a violation.
 
+### Beside 0.2.0
+
+Three runs at 5,000 updates a second upgraded two machines from 0.2.0, on the same shared machine. Each had about 2,066,000 results, with no wrong verdict, stale read, lost change or privacy violation.
+**Each failed**, on changes that were not atomic.
+
+| Build | Load average on 32 cores | Changes not atomic | Of those, first read at 0.4.0 | Periods under 99.9% in time |
+|---|---|---|---|---|
+| a49c5a72 | 17 to 172 | 109 | 48 | One with 99.430%, after the restart of everything, when no process of 0.2.0 ran. The recorder itself stalled for 145 ms |
+| cee5a7c5 | 51 to 185 | 96 | 40 | One with 99.793%, in the first fault. The recorder stalled for 123 ms |
+| 2c2f8787 | 33 to 190 | 109 | 47 | None; at least 99.957% |
+
+Every such change was sent to a host of 0.2.0, and none to one of 0.4.0. That release saves a change's customers at once, and replicates them in the same form as an acknowledged change of customers alone.
+An upgraded partner therefore shows them too: withholding them would lose acknowledged changes. The remedy is an upgrade step, to send policy changes to an upgraded host.
+
+No period failed twice, and the earlier 56% did not recur. Overload is the likely cause of the two failures, but no quiet machine was available to show it.
+
 Of the 143 reproductions that models wrote for 72a28ff1, 138 passed at be1ae01f. Four show known issues, and one [could not finish](bug-new-standby-outside-set.md).
