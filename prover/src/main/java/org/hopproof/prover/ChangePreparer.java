@@ -176,7 +176,11 @@ record ChangePreparer(
         boolean isRepeat =
                 keepsLists && before.equals(policy) && (namedCustomers == null || namedCustomers.length == 0);
         // A host that is out of sync can only replace all lists, which commits an epoch whether or not they differ.
-        if (namedCustomers != null || (keepsLists && !isRepeat && !isCommitter(logged, round))) {
+        if (namedCustomers != null
+                || (keepsLists
+                        && !isRepeat
+                        && !isCommitter(logged, round)
+                        && !inSyncTracker.isCommitterBehind(logged, round))) {
             checkInSync();
         }
         boolean needsEpoch = !inSyncTracker.isInSync() || (isRepeat && lateAppend.isPossible(logged, round));

@@ -119,6 +119,7 @@ final class InSyncTracker {
         if (!isHosted) {
             if (set.hosts().isEmpty()
                     || (isMoveRequested
+                            && logged.listStandbys().isEmpty()
                             && formerHosts.listHosts(prover.getNetwork()).isEmpty())) {
                 return set;
             }
@@ -166,9 +167,13 @@ final class InSyncTracker {
         StoredNetwork network = prover.getNetwork();
         InSyncSet set = network.inSyncSet();
         // The backup's set may have grown since under the same fence, which only the other hosts know.
+        // Without the former key, the backup must be of a host that was in sync, and it does not say which host it is
+        // of.
         boolean hasNoOtherSource =
                 (search.hasAllReplies() && (set.hosts().isEmpty() || formerHosts.wasOnlyHostInSync(network)))
-                        || (formerHosts.listHosts(network).isEmpty() && !prover.hasPartners());
+                        || (formerHosts.listHosts(network).isEmpty()
+                                && !prover.hasPartners()
+                                && set.excludedHosts().isEmpty());
         return result == Result.NOT_FOUND && hasNoOtherSource && set.fence() >= set.minFence() ? Result.FOUND : result;
     }
 
@@ -266,6 +271,20 @@ final class InSyncTracker {
                 && (!committer.isUp()
                         || search.pollResult(logged, round) == Result.WAITING
                         || !search.hasReplyFrom(committer.getHost().fingerprint()));
+    }
+
+    /** Returns whether this host is out of sync, and has yet to ask the other hosts under the log's fence. */
+    boolean isSearching(LoggedNetwork logged, Round round) {
+        return !isInSync() && search.pollResult(logged, round) == Result.WAITING;
+    }
+
+    /** Returns whether this standby and its committer are both out of sync, so that no host can order a change of customers. */
+    boolean isCommitterBehind(LoggedNetwork logged, Round round) {
+        Partner committer = prover.findCommitterPartner();
+        return !isInSync()
+                && committer != null
+                && search.pollResult(logged, round) == Result.NOT_FOUND
+                && search.hasReplyFrom(committer.getHost().fingerprint());
     }
 
     /**

@@ -449,6 +449,7 @@ final class NetworkState {
         if (next != null) {
             if (requests.needsNewerSync(round)
                     || (prover.getInSyncStatus().isAwaited() && !(next.request instanceof ChangeRequest.OfSecrets))
+                    || (next.request instanceof ChangeRequest.OfPolicy && inSyncTracker.isSearching(logged, round))
                     || next.attempt.isWaiting(round)
                     || (next.needsSearch && isAwaitingCommitment(logged, round))) {
                 return Step.WAIT;

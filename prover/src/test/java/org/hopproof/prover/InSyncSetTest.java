@@ -218,6 +218,21 @@ class InSyncSetTest extends StandbyTestBase {
     }
 
     @Test
+    void standbyAcceptsAllListsIfItsCommitterIsBehindToo() throws IOException {
+        TestHost third = addStandby();
+        isolateHost(first);
+        addCustomer(first, 5).join();
+        first.stop();
+        submitRequest(second, SecretsRequest.removeHost(first.fingerprint));
+        waitUntil(() -> third.getProver(1).getPartners().size() == 1);
+        // Ends the wait for the committer's next set.
+        fixture.advanceClock(Duration.ofSeconds(10));
+
+        third.getProver(1).setPolicy(withCustomers(5)).join();
+        List.of(second, third).forEach(host -> waitUntil(() -> withCustomers(5).equals(findDecidingPolicy(host))));
+    }
+
+    @Test
     void excludedHostThatTookOverFetchesTheChangesThatItMissed() throws IOException {
         TestHost third = addStandby();
         setPartitioned(true);

@@ -6,6 +6,7 @@ import static org.hopproof.prover.ProverFixture.NONE;
 import static org.hopproof.prover.ProverFixture.asns;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -74,6 +75,37 @@ class MoveDataLossTest extends StandbyTestBase {
 
         second.start();
         waitUntilMoved(withCustomers(8, 9));
+    }
+
+    /** A backup of one network has no host key, so the move cannot fetch from the other hosts. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void moveWithoutTheFormerKeyStopsNoHostIfItsBackupWasExcluded(boolean hasFetchedExclusion) throws IOException {
+        Files.delete(moved.dataDirectory.resolve("replaced-host.pem"));
+        second.stop();
+        addCustomer(first, 8).join();
+        if (hasFetchedExclusion) {
+            updateStore(
+                    moved,
+                    network -> network.withInSyncSet(
+                            first.getProver(1).getNetwork().inSyncSet()));
+        }
+        moved.start();
+        assertThat(moved.getProver(1).getStatus()).isEqualTo(InSyncStatus.OUT_OF_SYNC);
+        assertThat(getLogged().findCommitter()).isEqualTo(first.fingerprint);
+
+        moved.getProver(1).setPolicy(withCustomers(8)).join();
+        waitUntilMoved(withCustomers(8));
+    }
+
+    @Test
+    void moveWithoutTheFormerKeyProceedsFromTheBackupOfAHostInSync() throws IOException {
+        addCustomer(first, 8).join();
+        Files.delete(moved.dataDirectory.resolve("replaced-host.pem"));
+        updateStore(moved, network -> second.getProver(1).getNetwork());
+        moved.start();
+
+        waitUntilMoved(withCustomers(8));
     }
 
     /** A host of version 0.3.0 binds itself again unless its secrets are outdated. */
