@@ -116,9 +116,11 @@ the [manual](../docs/README.md) describes the present.
 - [backup-before-standby-refills-budget](bug-backup-before-standby-refills-budget.md): A backup from before `standby add` refilled what the standby had paid.
 - [backup-omits-enforcement](bug-backup-omits-enforcement.md): Backups omitted the enforcement settings, so a restored report-only node rejected routes.
 - [backup-omits-queued-requests](bug-backup-omits-queued-requests.md): A backup omitted queued rotations, so a restore revived the replaced credential.
+- [backup-omits-replaced-key](bug-backup-omits-replaced-key.md): A backup of an unfinished `move` lacked the key with which the node fetches its standbys' last changes.
 - [backup-outdated-by-recommit](bug-backup-outdated-by-recommit.md): A backup stopped restoring the policy once the node had committed again by itself.
 - [backup-passphrase-changes](bug-backup-passphrase-changes.md): After a restore, `backup` drew a new passphrase without saying so.
 - [behind-host-disables-sealing](bug-behind-host-disables-sealing.md): `policy set` on a host that was only behind turned sealing off and dropped the provider claim.
+- [behind-standby-refuses-all-lists](bug-behind-standby-refuses-all-lists.md): With every host behind, a standby refused the policy with all three lists that its status asked for.
 - [bird-reused-route-id](bug-bird-reused-route-id.md): BIRD 3.1.8 can keep a rejected leak in the kernel until its next scan, for up to 10 s (open).
 - [bird-route-type](bug-bird-route-type.md): BIRD's routes were refused after the route type `prohibited` or `recursive`.
 - [blocked-committer](bug-blocked-committer.md): A host whose disk failed or hung ignored blocks, rotations, new epochs and its own removal, while it reported healthy.
@@ -138,13 +140,16 @@ the [manual](../docs/README.md) describes the present.
 - [cache-growth-exhausts-heap](bug-cache-growth-exhausts-heap.md): One client's announcements ended a node with a small heap in `OutOfMemoryError`.
 - [client-close-in-callback](bug-client-close-in-callback.md): `VerifyClient.close` threw in a future's callback, and no later call stopped the client's thread.
 - [client-close-race](bug-client-close-race.md): A `VerifyClient` future never completed if another thread closed the client.
+- [client-cross-close](bug-client-cross-close.md): Two `VerifyClient`s whose callbacks closed each other deadlocked.
 - [client-denied-session](bug-client-denied-session.md): `VerifyClient` kept a denied session, and refused the valid credential.
 - [client-rejects-new-fields](bug-client-rejects-new-fields.md): The command line failed against a node of a later version.
 - [clock-postpones-refresh](bug-clock-postpones-refresh.md): A commit under a clock that was far ahead postponed the sealing of new customers.
-- [concurrent-edits-fail-more-often](bug-concurrent-edits-fail-more-often.md): Since the in-sync set, more of a burst of policy edits at three hosts fail (open).
+- [concurrent-edits-fail-more-often](bug-concurrent-edits-fail-more-often.md): Most of a burst of policy edits at three hosts failed.
 - [concurrent-first-changes](bug-concurrent-first-changes.md): Of two concurrent first changes of a policy, the second erased the list that it omitted.
 - [confederation-alternative](bug-confederation-alternative.md): In a confederation, another member's route was returned as the router's own eBGP route.
-- [crash-during-exclusion-stops-third-host](bug-crash-during-exclusion-stops-third-host.md): Open: a committer that dies while it excludes one standby stops the other too.
+- [confederation-loop](bug-confederation-loop.md): In an FRR confederation, two routers forwarded a prefix with a leak to each other.
+- [confederation-rejection-gap](bug-confederation-rejection-gap.md): In a confederation, a rejection did not wait for the valid route of another member's router.
+- [crash-during-exclusion-stops-third-host](bug-crash-during-exclusion-stops-third-host.md): A committer that died while it excluded one standby stopped the other too.
 - [crlf-lookahead](bug-crlf-lookahead.md): A truncated JSON line with CRLF aborted a whole batch, and a valid CRLF file could fail.
 - [customers-ordered-by-clock](bug-customers-ordered-by-clock.md): An earlier list of customers from a host whose clock was ahead replaced a later one.
 - [cut-link-pins-slow-relay](bug-cut-link-pins-slow-relay.md): One cut link between two relays made every live question time out, although a fast route worked.
@@ -166,6 +171,7 @@ the [manual](../docs/README.md) describes the present.
 - [empty-list-argument](bug-empty-list-argument.md): `policy set --providers ""`, as from an unset shell variable, emptied the list.
 - [empty-table-cell](bug-empty-table-cell.md): A tab-separated table row with an empty metric or preference lost its first AS, so a leak was `valid`.
 - [empty-value-loads-default](bug-empty-value-loads-default.md): An empty string in place of a number loaded as the setting's default, which dropped a privacy limit.
+- [enforce-precedes-route](bug-enforce-precedes-route.md): The switch from report-only to enforce sent rejections before another router's valid routes.
 - [enforcement-status-500](bug-enforcement-status-500.md): An enforcement change on a full disk got status 500.
 - [enhanced-route-refresh](bug-enhanced-route-refresh.md): The node offered enhanced route refresh, but purged no stale route.
 - [epoch-dates-customer-change](bug-epoch-dates-customer-change.md): A change of customers committed an epoch while a standby was unreachable, and so showed in the log.
@@ -176,6 +182,7 @@ the [manual](../docs/README.md) describes the present.
 - [failed-rotation-overwrites-profile](bug-failed-rotation-overwrites-profile.md): A `rotate credential` that failed had already replaced the only copy of the working credential.
 - [failed-starts-stop-standby](bug-failed-starts-stop-standby.md): Two failed starts of the committer stopped its healthy standby.
 - [failed-write-snapshot](bug-failed-write-snapshot.md): One failed write at a snapshot index dropped an acknowledged commitment on that replica, and forked the log.
+- [fetched-exclusion-trusts-old-standby](bug-fetched-exclusion-trusts-old-standby.md): After its committer's removal, an excluded standby trusted an excluded standby of 0.3.0, and dropped a change of customers.
 - [fetching-standby-shown-as-current](bug-fetching-standby-shown-as-current.md): An excluded standby that kept up by fetching showed itself as `current`, although it stops with its committer.
 - [final-peer-claims](bug-final-peer-claims.md): Peer claims that did not open were final for their epochs, so `open_peerings` and a late key never reached a verifier that had seen the peering.
 - [first-as-unchecked](bug-first-as-unchecked.md): The first AS was unchecked in one-line collector JSON, and in collector records over the HTTP API.
@@ -207,17 +214,19 @@ the [manual](../docs/README.md) describes the present.
 - [late-host-revives-lost-commitment](bug-late-host-revives-lost-commitment.md): After a forced recovery, a host that returned late applied half of a lost change, or replaced a later one.
 - [late-miss-uses-up-retry](bug-late-miss-uses-up-retry.md): A watched route never got a live answer if its lookups took over 925 ms to miss.
 - [late-prover-narrows-admission](bug-late-prover-narrows-admission.md): One late prover could narrow the admission window for all provers of an event loop.
+- [late-prover-starves-healthy-ones](bug-late-prover-starves-healthy-ones.md): Late provers made a verifier refuse half of the routes that healthy networks decide.
 - [late-retraction](bug-late-retraction.md): In a large table with a stopped node on the paths, an outdated `leak_proven` lasted 38 s.
 - [late-window-recovery](bug-late-window-recovery.md): After a round trip grows by 35 ms with jitter, the lookup window collapsed late, and lost 22% in the fourth second.
-- [leak-covers-node-address](bug-leak-covers-node-address.md): A leak of the node's own subnet cuts the router off from its node, and so ends enforcement (open for BIRD).
+- [leak-covers-node-address](bug-leak-covers-node-address.md): A leak of the node's own subnet cut the router off from its node, and so ended enforcement.
 - [leaker-next-hop-behind-tunnel](bug-leaker-next-hop-behind-tunnel.md): Behind a TCP forwarder, an IPv6 leak with an off-link next hop stayed in use in FRR.
+- [light-loss-suspends-datagrams](bug-light-loss-suspends-datagrams.md): At 5% loss, relays gave up UDP and its parity, and five times as many questions timed out.
 - [live-answer-hides-peer-key](bug-live-answer-hides-peer-key.md): A cached live answer kept sealed answers from proving a peering while a peer's node was down.
 - [log-sync-gap](bug-log-sync-gap.md): On 2 cores a node once had no log sync for 30 s, and the cause is unknown.
 - [longer-route-holds-window](bug-longer-route-holds-window.md): A round trip that grew by 35 to 60 ms held lookups at a quarter of their rate until the load paused.
 - [lookup-blocks-api](bug-lookup-blocks-api.md): Four bad look-ups with the router credential blocked the operator's API for minutes.
 - [lossy-datagram-path](bug-lossy-datagram-path.md): A UDP path between relays stayed in use however many datagrams it lost.
 - [lost-listing](bug-lost-listing.md): After a forced recovery that lost a listing, no member could change its policy.
-- [mass-expiry-before-23-seconds](bug-mass-expiry-before-23-seconds.md): When the refresh of many paths failed at once, all their verdicts turned `unknown` well before 23 s.
+- [mass-expiry-before-23-seconds](bug-mass-expiry-before-23-seconds.md): When the refresh of many paths failed at once, verdicts turned `unknown` before 23 s, or outlasted the 30 s.
 - [matching-med-aggregate](bug-matching-med-aggregate.md): In FRR one rejection withdrew an aggregate with `matching-MED-only`.
 - [missed-replacement](bug-missed-replacement.md): A replica that was down during `log replace` denied the new replicas.
 - [missing-history-blocks-network](bug-missing-history-blocks-network.md): On a log that had lost a block, a readmitted network never started, and a queued request never ran.
@@ -229,10 +238,12 @@ the [manual](../docs/README.md) describes the present.
 - [move-refills-budget](bug-move-refills-budget.md): After a `move`, an old backup refilled the privacy budget.
 - [move-rejects-old-standby](bug-move-rejects-old-standby.md): Beside a standby of 0.3.0, a `move` stayed `catching_up` if another standby had been removed.
 - [move-skips-returned-standby](bug-move-skips-returned-standby.md): `move` lost changes of customers if its backup was taken while the standby was down.
+- [move-takes-revoked-network](bug-move-takes-revoked-network.md): A rotation of a shared host's key also requested the move of a departed network, while that was revoked.
 - [network-backup-lacks-ledger](bug-network-backup-lacks-ledger.md): A backup of one network had no ledger.
 - [network-move-revives-enforcement](bug-network-move-revives-enforcement.md): Moving one network to a running member's host with an old backup turned `report-only` back into `enforce`.
 - [network-move-stops-enforcement](bug-network-move-stops-enforcement.md): Moving one network to a new host with a current backup turned its enforcement off.
-- [new-standby-outside-set](bug-new-standby-outside-set.md): A standby that joins while the committer is down cannot go on alone (open).
+- [network-move-trusts-excluded-backup](bug-network-move-trusts-excluded-backup.md): `move --as` from an excluded standby's backup stopped the committer, and dropped its changes of customers.
+- [new-standby-outside-set](bug-new-standby-outside-set.md): A standby that joined while the committer was down could not go on alone.
 - [newer-backup-cancels-move](bug-newer-backup-cancels-move.md): The newer backup for a `commitment_lost` move cancelled the move.
 - [newer-network-backup-drops-limits](bug-newer-network-backup-drops-limits.md): A second `restore --replace` on a shared host gave another result than a first restore.
 - [no-start-on-full-disk](bug-no-start-on-full-disk.md): A node that worked on a full disk could not restart on it.
@@ -243,12 +254,14 @@ the [manual](../docs/README.md) describes the present.
 - [old-disk-single-voter](bug-old-disk-single-voter.md): An old disk from a time with one voter made a second leader.
 - [old-disk-undoes-reset](bug-old-disk-undoes-reset.md): An old disk undid a budget reset for a querier, despite a current copy of the ledger.
 - [old-standby-confirms-excluded-host](bug-old-standby-confirms-excluded-host.md): A standby of 0.3.0 kept an excluded, upgraded standby deciding routes from replaced customers.
-- [overlap-opens-no-sealed-answer](bug-overlap-opens-no-sealed-answer.md): During the overlap of a token rotation, the previous tokens open no sealed answer.
+- [one-querier-closes-shared-budget](bug-one-querier-closes-shared-budget.md): With a standby, one querier within its own limit exhausted the budget for all others.
+- [overlap-opens-no-sealed-answer](bug-overlap-opens-no-sealed-answer.md): During the overlap of a token rotation, the previous tokens opened no sealed answer.
 - [oversized-route](bug-oversized-route.md): In FRR, a leak in an UPDATE of about 65,485 bytes or more stays in use (open).
 - [page-covering-exemption](bug-page-covering-exemption.md): The page gave no hint that the exemption of a covering prefix matches nothing.
 - [page-double-click](bug-page-double-click.md): A double-click removed two exemptions, or unblocked two queriers.
 - [page-enforcement-without-session](bug-page-enforcement-without-session.md): The page showed "enforce; leaks: 0" for a router without a session, or a stopped node.
 - [page-erased-text](bug-page-erased-text.md): Submitting one form of the page erased the text of the other.
+- [page-evidence-sealed](bug-page-evidence-sealed.md): The page gave no evidence of an open incident that sealed answers proved while the cited nodes were down.
 - [page-evidence-without-leak](bug-page-evidence-without-leak.md): An incident's evidence file could say `valid` or `unknown`.
 - [page-expiry-formats](bug-page-expiry-formats.md): The page refused `7d` and its own time format as an expiry.
 - [page-keeps-role](bug-page-keeps-role.md): The page applied the role of a clicked or pasted route to the next route.
@@ -262,6 +275,7 @@ the [manual](../docs/README.md) describes the present.
 - [paging-moved-routes](bug-paging-moved-routes.md): Paging skipped leaking routes that moved to another incident between two pages.
 - [partial-listing](bug-partial-listing.md): `list-asns` past the limit failed, but had permanently listed a part of its ASNs.
 - [pasted-rejection](bug-pasted-rejection.md): BIRD's listing of a rejected prefix was refused as holding two routes.
+- [poisoned-path-exemption](bug-poisoned-path-exemption.md): `enforcement exempt --leaker` did not match the network that an incident names for a poisoned path.
 - [pre-vote-deadlock](bug-pre-vote-deadlock.md): Two healthy replicas of three never elected a leader if one had the higher term and the other the longer log.
 - [previous-tokens-outlive-overlap](bug-previous-tokens-outlive-overlap.md): The previous link tokens kept opening sealed answers after their overlap, while no host could commit.
 - [probe-counted-as-miss](bug-probe-counted-as-miss.md): A relay counted a host's probes as lookup misses, so a stall failed `SealedAnswersTest`.
@@ -275,7 +289,9 @@ the [manual](../docs/README.md) describes the present.
 - [readmission-revives-first-secrets](bug-readmission-revives-first-secrets.md): After a second admission, an old disk with a network's first secrets kept the network.
 - [reads-ignore-standby](bug-reads-ignore-standby.md): With two profiles, `verify`, `routes`, `incidents` and `enforcement show` stayed on a first host that lacked the log.
 - [ready-before-warm](bug-ready-before-warm.md): A node reported itself ready about 20 s before it could meet deadlines, and drew routers from a warm standby.
+- [recommit-unlists-leaks](bug-recommit-unlists-leaks.md): An unrelated policy change unlisted leaks for good, and ended their incidents, although the index was below its limit.
 - [reconnection-without-backoff](bug-reconnection-without-backoff.md): Relays and hosts redialed a failing relay every 200 ms, each time with a TLS handshake.
+- [recovered-standby-waits-for-first-host](bug-recovered-standby-waits-for-first-host.md): After a forced recovery, the standby of a network without a policy waited without end for its lost first host.
 - [recovery-commits-first-policy](bug-recovery-commits-first-policy.md): After a forced recovery that lost all epochs of a network, its host committed the policy of `init` again.
 - [recovery-revives-lost-policy](bug-recovery-revives-lost-policy.md): A policy that a forced recovery had lost replaced a later acknowledged one.
 - [recovery-splits-change](bug-recovery-splits-change.md): A forced recovery undid the providers of an acknowledged change, and kept its customers.
@@ -301,13 +317,17 @@ the [manual](../docs/README.md) describes the present.
 - [replay-blocks-leader](bug-replay-blocks-leader.md): After a restart of all replicas, a large replay blocked the new leader until it was replaced.
 - [replica-hung-disk](bug-replica-hung-disk.md): One replica's hung disk blocked `log status` without end, and appends for 10 to 20 s.
 - [reset-repeats-with-clock-skew](bug-reset-repeats-with-clock-skew.md): After a reset on a host whose clock was ahead, each lost disk refilled the budget.
+- [restore-advises-needless-move](bug-restore-advises-needless-move.md): `restore` advised `move --as` on one of the network's own hosts, which would stop the others.
+- [restore-drops-comments](bug-restore-drops-comments.md): `restore --replace` deleted the comments of a `node.toml` whose `[budget]` it tightened.
 - [restore-drops-configured-limits](bug-restore-drops-configured-limits.md): `restore --replace` beside an outdated `node.toml` dropped the backup's privacy limits.
 - [restore-drops-later-epoch](bug-restore-drops-later-epoch.md): `restore --replace` ended in `commitment_lost` if the node had committed by itself and then changed a customer after the backup.
 - [restore-drops-other-networks](bug-restore-drops-other-networks.md): `restore --replace` of one network's backup stopped the host's other networks.
 - [restore-exposes-configuration](bug-restore-exposes-configuration.md): `restore --replace` made a private `node.toml` world-readable when it tightened `[budget]`.
 - [restore-fails-on-read-error](bug-restore-fails-on-read-error.md): `restore --replace` failed if reads of `node.db` failed, as on a bad sector.
+- [restore-fails-on-unreadable-ledger](bug-restore-fails-on-unreadable-ledger.md): `restore --replace` failed if reads of the ledger failed.
 - [restore-keeps-outdated-files](bug-restore-keeps-outdated-files.md): `restore --replace` kept outdated profiles and an outdated ledger.
 - [restore-omits-admission-request](bug-restore-omits-admission-request.md): A revoked network that was restored on an empty machine had no `admission.json`.
+- [restored-committer-stays-behind](bug-restored-committer-stays-behind.md): A current backup of a network with standbys restored to `catching_up`.
 - [returning-host-refuses-new-partner](bug-returning-host-refuses-new-partner.md): A returning host never caught up from a host that was added in its absence.
 - [returning-network-enforces](bug-returning-network-enforces.md): `move --as` back to a former host turned report-only into enforce, unnoticed.
 - [revoked-tokens-open-bundle](bug-revoked-tokens-open-bundle.md): Revoked tokens still opened sealed answers if the rotating host lacked the current commitment.
@@ -320,6 +340,7 @@ the [manual](../docs/README.md) describes the present.
 - [router-mode-of-older-host-ignored](bug-router-mode-of-older-host-ignored.md): A router's mode that a host of 0.3.0 had acknowledged was ignored by upgraded hosts.
 - [search-passes-snapshot](bug-search-passes-snapshot.md): An upgraded leader never caught up a lagging follower of 0.3.0.
 - [second-key-rotation-ignored](bug-second-key-rotation-ignored.md): `rotate keys` during an unfinished rotation reported new keys and kept the old ones.
+- [second-move-after-revocation](bug-second-move-after-revocation.md): After a revocation, a second `move` from an old backup refilled the budget and enforced outdated settings.
 - [secrets-at-excluded-standby](bug-secrets-at-excluded-standby.md): In a partition, one change of secrets at the excluded standby stopped both hosts.
 - [serving-while-behind](bug-serving-while-behind.md): A host kept serving a network that was behind its other hosts, so that network's routers got `no_commitment` and did not fail over.
 - [shared-cluster-id](bug-shared-cluster-id.md): FRR routers with one cluster id cannot both use the valid route of a prefix with a leak (open).
@@ -345,7 +366,7 @@ the [manual](../docs/README.md) describes the present.
 - [strict-mode-fails-open](bug-strict-mode-fails-open.md): Strict mode installed proven leaks past the limit, and on a node without the log.
 - [suggest-route-server-peers](bug-suggest-route-server-peers.md): `policy suggest` made each peer behind a transparent route server a provider.
 - [summary-only-leak](bug-summary-only-leak.md): In FRR a leak inside a `summary-only` aggregate was neither rejected nor listed.
-- [suppress-fib-pending](bug-suppress-fib-pending.md): With FRR's `bgp suppress-fib-pending`, a rejection outlasts its leak (open).
+- [suppress-fib-pending](bug-suppress-fib-pending.md): With FRR's `bgp suppress-fib-pending`, a rejection outlasted its leak (partly open).
 - [tab-before-weight](bug-tab-before-weight.md): A tab before a table's weight made the weight the path's first AS.
 - [takeover-voids-acknowledged-customer](bug-takeover-voids-acknowledged-customer.md): A concurrent change at a standby deleted an acknowledged customer.
 - [test-port-races](bug-test-port-races.md): Five test classes bound a port that they had probed and released, so another socket could take it.
@@ -370,8 +391,10 @@ the [manual](../docs/README.md) describes the present.
 - [upgrade-test-shallow-clone](bug-upgrade-test-shallow-clone.md): The upgrade test failed in a shallow clone, and covered only 0.2.0.
 - [upgraded-settings-lost-at-move](bug-upgraded-settings-lost-at-move.md): Current enforcement settings that 0.3.0 had written counted as lost at a `move`, once a standby was added.
 - [upgraded-standby-lacks-base-seed](bug-upgraded-standby-lacks-base-seed.md): A standby's first backup after an upgrade from 0.3.0 expired at the node's next epoch.
-- [upgraded-standby-misses-exclusion](bug-upgraded-standby-misses-exclusion.md): A standby that is upgraded during a partition ignores its exclusion (open).
+- [upgraded-standby-misses-exclusion](bug-upgraded-standby-misses-exclusion.md): A standby that was upgraded during a partition ignored its exclusion.
 - [verify-paused-node](bug-verify-paused-node.md): `verify --input` on a paused node refused about nine routes a second instead of giving up.
+- [warm-up-deletes-rejoin-file](bug-warm-up-deletes-rejoin-file.md): A node's warm-up deleted the `rejoin.json` in its working directory, and could overwrite `admission.json`.
+- [warm-up-discards-compiled-code](bug-warm-up-discards-compiled-code.md): A node discarded its compiled network code at the end of its warm-up, so its first traffic was slow.
 - [warm-up-test-core-count](bug-warm-up-test-core-count.md): `WarmUpTest` always failed on fewer than 4 cores.
 - [webhook-neighbor-role](bug-webhook-neighbor-role.md): Webhook notifications stated the verifier's relationship with its neighbor.
 - [webhook-order](bug-webhook-order.md): Webhook notifications were reordered after an outage of the receiver.

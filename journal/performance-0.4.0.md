@@ -32,3 +32,14 @@ Every run decided 100% in 200 ms, and no verdict was wrong.
 | | The lab's start, s | 78, 76, 77 | 99, 95, 96 |
 
 The log's extra work in a failover fits the [exclusions](in-sync-set.md) of the lost host, four commands for each network. No run isolates that change.
+
+## With the warm-up's compiled code kept
+
+Release 0.3.0 against abc5e1fe, by the same method, in `mass-reset`. Every run decided 100% in 200 ms, and no verdict was wrong.
+
+| Figure | 0.3.0 | abc5e1fe |
+|---|---|---|
+| p99.9, ms | 13.7, 15.9, 13.3 | **70.7, 69.1, 82.4** |
+| CPU for each update, µs | 37.4, 36.7, 37.7 | 39.7, 39.0, 41.2 |
+
+The cause of the remaining 55 ms is not known.
