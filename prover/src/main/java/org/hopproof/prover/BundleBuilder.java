@@ -10,24 +10,14 @@ import org.hopproof.prover.budget.Tokens;
 import org.hopproof.prover.store.BundleSpec;
 import org.hopproof.prover.store.StoredCommitment;
 import org.hopproof.relay.bundle.Bundle;
-import org.hopproof.relay.bundle.BundleHeader;
 import org.hopproof.relay.bundle.BundleWriter;
-import org.jspecify.annotations.Nullable;
 
 /** Seals the answers of one commitment. The body depends only on what is stored with the seed, and on the overlap. */
 final class BundleBuilder {
     private BundleBuilder() {}
 
-    /** Returns the bundle without the previous token key, as release 0.3.0 builds it. */
+    /** Returns the empty bundle if {@code tree} is not sealed. */
     static Bundle buildBundle(CommittedPolicy tree, NetworkKeys keys, byte[] federationKey) {
-        return buildBundle(tree, null, keys, federationKey);
-    }
-
-    /**
-     * Returns the empty bundle if {@code tree} is not sealed. With {@code overlap}, the bundle has all entries of the one
-     * without it, padding included, and as many that expire. So their difference shows nothing, and a host may build either.
-     */
-    static Bundle buildBundle(CommittedPolicy tree, @Nullable Overlap overlap, NetworkKeys keys, byte[] federationKey) {
         StoredCommitment row = tree.toStored();
         BundleSpec spec = row.metadata().bundle();
         int asn = row.policy().asn();
@@ -35,20 +25,26 @@ final class BundleBuilder {
             return BundleWriter.createEmpty(asn, row.epoch(), row.root(), keys.getSigner(), federationKey);
         }
         int length = SealedAnswerCipher.getSealedLength(row.leafCount());
-        if (overlap == null || 2 * spec.entryCount() > BundleHeader.MAX_ENTRY_COUNT) {
-            BundleWriter writer = new BundleWriter(asn, row.epoch(), row.root(), length, spec.entryCount());
-            addAnswers(tree, spec.tokenKey(), writer);
-            return writer.buildBundle(row.seed(), keys.getSigner(), federationKey);
-        }
-        BundleWriter writer = new BundleWriter(asn, row.epoch(), row.root(), length, 2 * spec.entryCount());
+        BundleWriter writer = new BundleWriter(asn, row.epoch(), row.root(), length, spec.entryCount());
         addAnswers(tree, spec.tokenKey(), writer);
-        writer.addPadding(row.seed(), spec.entryCount());
-        byte[] overlapSeed =
-                Unpooled.copiedBuffer(row.seed(), overlap.previousTokenKey()).array();
+        return writer.buildBundle(row.seed(), keys.getSigner(), federationKey);
+    }
+
+    /** Returns the answers of the sealed {@code tree} under the previous token key. The two bundles share no entry. */
+    static Bundle buildExpiringBundle(CommittedPolicy tree, Overlap overlap, NetworkKeys keys, byte[] federationKey) {
+        StoredCommitment row = tree.toStored();
         // The expiry has room, because entryCount exceeds the number of subjects.
-        writer.beginExpiringEntries(overlap.endMillis(), overlapSeed);
+        BundleWriter writer = BundleWriter.createExpiring(
+                row.policy().asn(),
+                row.epoch(),
+                row.root(),
+                SealedAnswerCipher.getSealedLength(row.leafCount()),
+                row.metadata().bundle().entryCount(),
+                overlap.endMillis());
         addAnswers(tree, overlap.previousTokenKey(), writer);
-        return writer.buildBundle(overlapSeed, keys.getSigner(), federationKey);
+        byte[] paddingSeed =
+                Unpooled.copiedBuffer(row.seed(), overlap.previousTokenKey()).array();
+        return writer.buildBundle(paddingSeed, keys.getSigner(), federationKey);
     }
 
     private static void addAnswers(CommittedPolicy tree, byte[] tokenKey, BundleWriter writer) {

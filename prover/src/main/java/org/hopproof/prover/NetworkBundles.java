@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.hopproof.log.directory.NetworkKeys;
+import org.hopproof.prover.budget.Budget.Overlap;
 import org.hopproof.transport.BundlePublisher;
 import org.jspecify.annotations.Nullable;
 
@@ -15,7 +16,11 @@ final class NetworkBundles {
     private static final long SEND_TIMEOUT_MILLIS = 250;
 
     private record Entry(
-            CommittedPolicy tree, byte[] signingKey, BundlePublisher.Offer offer, CompletableFuture<?> sent) {}
+            CommittedPolicy tree,
+            boolean isExpiring,
+            byte[] signingKey,
+            BundlePublisher.Offer offer,
+            CompletableFuture<?> sent) {}
 
     private final List<Entry> entries = new ArrayList<>(0);
     private final Prover prover;
@@ -29,6 +34,7 @@ final class NetworkBundles {
             @Nullable CommittedPolicy current, @Nullable CommittedPolicy pending, NetworkKeys keys, Round round) {
         entries.removeIf(entry -> {
             boolean isObsolete = (entry.tree() != current && entry.tree() != pending)
+                    || (entry.isExpiring() && findOverlap(entry.tree()) == null)
                     || !Arrays.equals(entry.signingKey(), keys.getSigningKey());
             if (isObsolete) {
                 entry.offer().withdraw();
@@ -38,27 +44,51 @@ final class NetworkBundles {
         addOffer(current, false, keys, round);
         // No verifier has an answer to refresh before the first epoch, so that one does not wait.
         addOffer(pending, current != null, keys, round);
+        addExpiringOffer(current, keys, round);
+        addExpiringOffer(pending, keys, round);
+    }
+
+    private boolean hasOffer(CommittedPolicy tree, boolean isExpiring) {
+        return entries.stream().anyMatch(entry -> entry.tree() == tree && entry.isExpiring() == isExpiring);
+    }
+
+    private @Nullable Overlap findOverlap(CommittedPolicy tree) {
+        return prover.getBudget().findOverlap(tree.getMetadata().bundle().tokenKey());
+    }
+
+    /** No root waits for this bundle, since relays may ignore it. */
+    private void addExpiringOffer(@Nullable CommittedPolicy tree, NetworkKeys keys, Round round) {
+        BundlePublisher publisher = round.publisher();
+        Overlap overlap = tree == null ? null : findOverlap(tree);
+        if (tree == null || publisher == null || overlap == null || hasOffer(tree, true)) {
+            return;
+        }
+        byte[] federationKey = round.directory().getFederation().publicKey();
+        BundlePublisher.Offer offer = publisher.offerBundle(
+                tree.policy().asn(),
+                tree.toStored().root(),
+                () -> BundleBuilder.buildExpiringBundle(tree, overlap, keys, federationKey)
+                        .toBytes());
+        entries.add(new Entry(tree, true, keys.getSigningKey(), offer, CompletableFuture.completedFuture(null)));
     }
 
     private void addOffer(@Nullable CommittedPolicy tree, boolean isAwaited, NetworkKeys keys, Round round) {
         BundlePublisher publisher = round.publisher();
-        if (tree == null || publisher == null || entries.stream().anyMatch(entry -> entry.tree() == tree)) {
+        if (tree == null || publisher == null || hasOffer(tree, false)) {
             return;
         }
         byte[] federationKey = round.directory().getFederation().publicKey();
-        byte[] tokenKey = tree.getMetadata().bundle().tokenKey();
         BundlePublisher.Offer offer = publisher.offerBundle(
                 tree.policy().asn(),
                 tree.toStored().root(),
-                () -> BundleBuilder.buildBundle(tree, prover.getBudget().findOverlap(tokenKey), keys, federationKey)
-                        .toBytes());
+                () -> BundleBuilder.buildBundle(tree, keys, federationKey).toBytes());
         tree.setOffer(offer);
         CompletableFuture<?> sent = CompletableFuture.completedFuture(null);
         if (isAwaited && tree.getMetadata().bundle().isSealed()) {
             sent = offer.whenSent().copy().completeOnTimeout(null, SEND_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS);
             sent.thenRun(round.wakeUp());
         }
-        entries.add(new Entry(tree, keys.getSigningKey(), offer, sent));
+        entries.add(new Entry(tree, false, keys.getSigningKey(), offer, sent));
     }
 
     boolean isSending() {

@@ -32,11 +32,9 @@ import org.junit.jupiter.api.Test;
 /** AS1 seals from epoch 2 on, for a relay that never confirms a bundle. */
 class SealingTest extends ProverTestBase implements BundlePublisher {
     private final Map<String, Supplier<byte[]>> builders = new ConcurrentHashMap<>();
+    private final Map<String, Supplier<byte[]>> expiringBuilders = new ConcurrentHashMap<>();
     private TestHost host;
     private Prover prover;
-
-    /** False for a relay of release 0.3.0. */
-    private boolean hasRelayExpiry = true;
 
     @BeforeEach
     void startSealing() throws IOException {
@@ -48,7 +46,8 @@ class SealingTest extends ProverTestBase implements BundlePublisher {
 
     @Override
     public Offer offerBundle(int asn, byte[] root, Supplier<byte[]> builder) {
-        builders.put(HexFormat.of().formatHex(root), builder);
+        Map<String, Supplier<byte[]>> target = isExpiring(builder.get()) ? expiringBuilders : builders;
+        target.put(HexFormat.of().formatHex(root), builder);
         return new Offer() {
             @Override
             public CompletableFuture<Void> whenSent() {
@@ -62,9 +61,14 @@ class SealingTest extends ProverTestBase implements BundlePublisher {
 
             @Override
             public void withdraw() {
-                builders.remove(HexFormat.of().formatHex(root));
+                target.remove(HexFormat.of().formatHex(root));
             }
         };
+    }
+
+    /** Release 0.3.0 ignores a header whose epoch, at offset 44, is negative. */
+    private static boolean isExpiring(byte[] bundle) {
+        return ByteBuffer.wrap(bundle).getInt(44) < 0;
     }
 
     @Override
@@ -99,7 +103,9 @@ class SealingTest extends ProverTestBase implements BundlePublisher {
                 0);
         Bundle bundle = buildBundle();
         int entry = bundle.findEntry(idAndKey.getLong(0), idAndKey.getLong(8));
-        if (entry < 0 && hasRelayExpiry) {
+        Supplier<byte[]> expiringBuilder = expiringBuilders.get(HexFormat.of().formatHex(getRoot()));
+        if (entry < 0 && expiringBuilder != null) {
+            bundle = Bundle.fromBytes(expiringBuilder.get());
             InstantSource clock =
                     InstantSource.offset(InstantSource.system(), Duration.ofMillis(fixture.wallOffsetMillis));
             entry = bundle.findExpiringEntry(idAndKey.getLong(0), idAndKey.getLong(8), clock);
@@ -171,7 +177,7 @@ class SealingTest extends ProverTestBase implements BundlePublisher {
     void relayThatKnowsNoExpiryServesOnlyTheCurrentTokens() throws IOException {
         BudgetState previous = prover.getBudget().getState();
         prover.getBudget().rotateTokenKey(Duration.ofDays(1)).join();
-        hasRelayExpiry = false;
+        expiringBuilders.clear();
         assertThat(decryptAnswer(2)).isNotNull();
         assertThat(decryptAnswer(2, previous)).isNull();
     }
@@ -194,22 +200,22 @@ class SealingTest extends ProverTestBase implements BundlePublisher {
         fixture.wallOffsetMillis = Duration.ofDays(2).toMillis();
         prover.setPolicy(withProviders(1, 2)).join();
         assertThat(buildBundle().getEntryCount()).isEqualTo(entryCount);
+        assertThat(expiringBuilders).isEmpty();
         assertThat(decryptAnswer(2, previous)).isNull();
     }
 
-    /** Release 0.3.0 builds the bundle without the previous key, and a relay may get both. */
+    /** A larger main bundle might not fit a relay, and common entries would show the padding. */
     @Test
-    void bundleOfAnOverlapHoldsEveryEntryOfTheBundleWithoutIt() throws IOException {
+    void overlapNeitherEnlargesNorRepeatsTheMainBundle() throws IOException {
+        int entryCount = buildBundle().getEntryCount();
         prover.getBudget().rotateTokenKey(Duration.ofDays(1)).join();
-        Bundle half = BundleBuilder.buildBundle(
-                prover.getCurrent(),
-                prover.getNetwork().keys(),
-                fixture.log.getFederation().publicKey());
 
-        assertThat(listSealedAnswers(buildBundle()))
-                .hasSize(2 * half.getEntryCount())
-                .doesNotHaveDuplicates()
-                .containsAll(listSealedAnswers(half));
+        assertThat(buildBundle().getEntryCount()).isEqualTo(entryCount);
+        assertThat(listSealedAnswers(Bundle.fromBytes(expiringBuilders
+                        .get(HexFormat.of().formatHex(getRoot()))
+                        .get())))
+                .hasSize(entryCount)
+                .doesNotContainAnyElementsOf(listSealedAnswers(buildBundle()));
     }
 
     private static List<ByteBuffer> listSealedAnswers(Bundle bundle) {
@@ -224,8 +230,10 @@ class SealingTest extends ProverTestBase implements BundlePublisher {
         BudgetState previous = prover.getBudget().getState();
         prover.getBudget().rotateTokenKey(Duration.ofDays(1)).join();
         byte[] storedBundle = buildBundle().toBytes();
+        Map<String, Supplier<byte[]>> storedExpiringBuilders = Map.copyOf(expiringBuilders);
         host.stop();
         builders.put(HexFormat.of().formatHex(getRoot()), () -> storedBundle);
+        expiringBuilders.putAll(storedExpiringBuilders);
         fixture.wallOffsetMillis = Duration.ofDays(2).toMillis();
 
         assertThat(decryptAnswer(2)).isNotNull();

@@ -20,7 +20,6 @@ import org.hopproof.net.Identity;
 import org.hopproof.net.Transport;
 import org.hopproof.relay.bundle.Bundle;
 import org.hopproof.relay.bundle.BundleFrames;
-import org.hopproof.relay.bundle.BundleWriter;
 import org.hopproof.relay.bundle.LookupFrames;
 import org.hopproof.relay.link.Frames;
 import org.hopproof.relay.link.QueueBudget;
@@ -116,22 +115,19 @@ class RelayBundlesTest {
     @ParameterizedTest
     @CsvSource({"3600, false", "3600, true", "-1, false", "-1, true"})
     void servesExpiringEntriesOnlyBeforeTheirExpiry(long remainingSeconds, boolean isPredecessor) throws Exception {
-        byte[] answer = new byte[Member.SEALED_LENGTH];
-        Arrays.fill(answer, (byte) 7);
-        BundleWriter writer = new BundleWriter(1, 1, member.createRoot(1), Member.SEALED_LENGTH, 4);
-        writer.addEntry(Unpooled.copyLong(3, 4).array(), 0, answer, 0);
-        writer.beginExpiringEntries(System.currentTimeMillis() + 1000 * remainingSeconds, answer);
-        writer.addEntry(Unpooled.copyLong(5, 6).array(), 0, answer, 0);
+        Bundle expiring = member.createExpiringBundle(1, 4, System.currentTimeMillis() + 1000 * remainingSeconds);
+        Bundle main = member.createBundle(1, 4);
         member.commitEpoch(1);
-        host.publishBundles(writer.buildBundle(
-                answer, member.keys().getSigner(), network.log.getFederation().publicKey()));
-        waitUntil(() -> host.lookUpId(1, 1, 3, 4), ByteBufUtil.hexDump(answer)::equals);
+        host.publishBundles(expiring);
+        waitUntil(() -> relay.getBundleStatistics().bytesFromHosts() > 0);
+        host.publishBundles(main);
+        waitForAnswer(host, main);
         if (isPredecessor) {
             publishEpoch(member, 2, 4);
         }
 
-        assertThat(host.lookUpId(1, 1, 5, 6))
-                .isEqualTo(remainingSeconds > 0 ? ByteBufUtil.hexDump(answer) : RawHost.MISS);
+        assertThat(host.lookUpEntry(expiring, 1))
+                .isEqualTo(remainingSeconds > 0 ? getAnswer(expiring, 1) : RawHost.MISS);
         assertThat(host.lookUpId(1, 1, 0, 0)).isEqualTo(RawHost.MISS);
     }
 

@@ -12,13 +12,10 @@ import java.time.InstantSource;
  * One network's sealed answers for one root: a {@link BundleHeader} and a body. The body has all ids in ascending
  * unsigned order, and then their sealed answers in the same order. Immutable; nobody may modify the body or its indexes.
  *
- * <p>Some entries may expire. The first entry then has the id {@code 0 (8) | mask (8)}, and the expiry in wall milliseconds
- * (8) in place of an answer. The lower half of an expiring entry's id is XORed with the mask. Hosts get no ids, so they
- * cannot learn the mask, and a relay of release 0.3.0, which knows no expiry, gives them none of these entries.
+ * <p>The first entry of an {@link BundleHeader#isExpiring expiring} bundle has the id 0, and the expiry in wall
+ * milliseconds (8) in place of an answer.
  */
 public final class Bundle {
-    static final long EXPIRY_ID_HIGH = 0;
-
     private final BundleHeader header;
     private final ByteBuf body;
 
@@ -112,14 +109,15 @@ public final class Bundle {
         return (int) (((idHigh >>> Integer.SIZE) * entryCount) >>> Integer.SIZE);
     }
 
-    /** Returns the index of the expiring entry with this id, or -1 if there is none or {@code clock} has reached the expiry. */
+    /** Only for an expiring bundle. */
+    public boolean isExpired(InstantSource clock) {
+        return entryCount == 0 || clock.millis() >= view.getLong(getAnswerOffset(0));
+    }
+
+    /** As {@link #findEntry} for an expiring bundle, but returns -1 for the expiry's own entry, and once it has expired. */
     public int findExpiringEntry(long idHigh, long idLow, InstantSource clock) {
-        boolean isServed = entryCount > 0
-                && getIdHigh(0) == EXPIRY_ID_HIGH
-                // The id with two zero halves would otherwise select the first entry.
-                && idHigh != EXPIRY_ID_HIGH
-                && clock.millis() < view.getLong(getAnswerOffset(0));
-        return isServed ? findEntry(idHigh, idLow ^ getIdLow(0)) : -1;
+        int entryIndex = findEntry(idHigh, idLow);
+        return entryIndex > 0 && !isExpired(clock) ? entryIndex : -1;
     }
 
     /**

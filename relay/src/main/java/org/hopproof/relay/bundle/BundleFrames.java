@@ -49,6 +49,9 @@ public final class BundleFrames {
     /** Between relays: headers of a {@link #SUBSCRIBE} whose bundles the sender will not fetch. */
     public static final int DECLINED = 8;
 
+    /** Between relays, in a {@link #QUERY}: asks for all expiring bundles. No network has this ASN. */
+    public static final int ALL_EXPIRING_PROVER = 0;
+
     public static final int CHUNK_LENGTH = 31 * 1024;
 
     /** The start of a {@link #READ} or {@link #DATA}. */

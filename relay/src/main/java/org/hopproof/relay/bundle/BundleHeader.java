@@ -25,6 +25,9 @@ import org.hopproof.log.directory.SigningKey;
  *
  * The name has the root's hash and not the root, from which the ids and keys derive: a bundle travels ahead of its
  * commitment, and stays closed if that is voided.
+ *
+ * <p>The highest bit of the epoch marks an expiring bundle. A relay of release 0.3.0 reads such an epoch as negative, and
+ * so ignores the header as outdated, without a charge to any quota.
  */
 public final class BundleHeader {
     public static final int LENGTH = 176;
@@ -35,6 +38,8 @@ public final class BundleHeader {
 
     /** Shorter lengths stand for misses in {@link LookupFrames}. */
     static final int MIN_SEALED_LENGTH = 16;
+
+    static final int EXPIRING_FLAG = Integer.MIN_VALUE;
 
     private static final int VERSION = 1;
     private static final int ENTRY_COUNT_OFFSET = 4;
@@ -112,7 +117,12 @@ public final class BundleHeader {
     }
 
     public int getEpoch() {
-        return (int) Sha256.INT.get(bytes, EPOCH_OFFSET);
+        return (int) Sha256.INT.get(bytes, EPOCH_OFFSET) & ~EXPIRING_FLAG;
+    }
+
+    /** Returns whether the bundle holds the answers under a network's previous tokens, beside the root's main bundle. */
+    public boolean isExpiring() {
+        return ((int) Sha256.INT.get(bytes, EPOCH_OFFSET) & EXPIRING_FLAG) != 0;
     }
 
     /** Returns the number of entries, padding included. 0 says that the network does not seal this epoch. */
@@ -128,7 +138,7 @@ public final class BundleHeader {
         return getEntryCount() * (SealedAnswerCipher.ID_LENGTH + getSealedLength());
     }
 
-    /** Returns whether both headers have the same prover, epoch, root and signing key. */
+    /** Returns whether both headers have the same prover, epoch, {@link #isExpiring}, root and signing key. */
     public boolean hasSameName(BundleHeader other) {
         return Arrays.equals(bytes, PROVER_OFFSET, SIGNATURE_OFFSET, other.bytes, PROVER_OFFSET, SIGNATURE_OFFSET);
     }

@@ -16,7 +16,6 @@ import org.hopproof.log.directory.SigningKey;
 /** Builds one {@link Bundle}. The same inputs give the same bytes, in any order of the entries. Not thread-safe. */
 public final class BundleWriter {
     private static final byte[] PADDING_LABEL = "hopproof bundle padding".getBytes(US_ASCII);
-    private static final byte[] MASK_LABEL = "hopproof bundle id mask".getBytes(US_ASCII);
 
     private final int prover;
     private final int epoch;
@@ -29,9 +28,6 @@ public final class BundleWriter {
     private final byte[] entries;
 
     private int addedCount;
-
-    /** 0 until {@link #beginExpiringEntries}. */
-    private long idMask;
 
     /** {@code entryCount} includes the padding. */
     public BundleWriter(int prover, int epoch, byte[] root, int sealedLength, int entryCount) {
@@ -53,55 +49,41 @@ public final class BundleWriter {
                 .buildBundle(new byte[0], signer, federationKey);
     }
 
+    /** Returns a writer whose bundle expires at the wall time {@code expiryMillis}. That takes one of the entries. */
+    public static BundleWriter createExpiring(
+            int prover, int epoch, byte[] root, int sealedLength, int entryCount, long expiryMillis) {
+        BundleWriter writer =
+                new BundleWriter(prover, epoch | BundleHeader.EXPIRING_FLAG, root, sealedLength, entryCount);
+        writer.addEntry(
+                new byte[ID_LENGTH],
+                0,
+                ByteBuffer.allocate(sealedLength).putLong(expiryMillis).array(),
+                0);
+        return writer;
+    }
+
     /** Copies a 16-byte id and its sealed answer. */
     public void addEntry(byte[] id, int idOffset, byte[] sealedAnswer, int answerOffset) {
         if (addedCount == entryCount) {
             throw new IllegalStateException("the bundle already has entryCount " + entryCount + " entries");
         }
         System.arraycopy(id, idOffset, entries, addedCount * entryLength, ID_LENGTH);
-        int idLowOffset = addedCount * entryLength + Long.BYTES;
-        Sha256.LONG.set(entries, idLowOffset, (long) Sha256.LONG.get(entries, idLowOffset) ^ idMask);
         System.arraycopy(sealedAnswer, answerOffset, entries, addedCount * entryLength + ID_LENGTH, sealedLength);
         addedCount++;
     }
 
     /**
-     * Makes all further entries expire at the wall time {@code expiryMillis}. That takes one entry. Call it at most once.
-     *
-     * @param maskSeed any secret of the network
-     */
-    public void beginExpiringEntries(long expiryMillis, byte[] maskSeed) {
-        long mask = ByteBuffer.wrap(deriveKey(MASK_LABEL, maskSeed)).getLong();
-        byte[] entry = ByteBuffer.allocate(entryLength)
-                .putLong(Bundle.EXPIRY_ID_HIGH)
-                .putLong(mask)
-                .putLong(expiryMillis)
-                .array();
-        addEntry(entry, 0, entry, ID_LENGTH);
-        idMask = mask;
-    }
-
-    private byte[] deriveKey(byte[] label, byte[] seed) {
-        return Sha256.hash(Unpooled.copiedBuffer(label, root, seed).array());
-    }
-
-    /**
-     * Adds entries from a key stream until there are {@code paddedCount}.
+     * Fills the remaining entries with a key stream, sorts and signs.
      *
      * @param paddingSeed any secret of the network; the stream's key is its hash with a label and the root
      */
-    public void addPadding(byte[] paddingSeed, int paddedCount) {
-        int paddingLength = (paddedCount - addedCount) * entryLength;
-        if (paddingLength > 0) {
-            byte[] key = deriveKey(PADDING_LABEL, paddingSeed);
-            new KeyStream(paddingLength).readBytes(key, 0, 0, entries, addedCount * entryLength, paddingLength);
-            addedCount = paddedCount;
-        }
-    }
-
-    /** Fills the remaining entries as {@link #addPadding} does, sorts and signs. */
     public Bundle buildBundle(byte[] paddingSeed, SigningKey signer, byte[] federationKey) {
-        addPadding(paddingSeed, entryCount);
+        int paddingLength = (entryCount - addedCount) * entryLength;
+        if (paddingLength > 0) {
+            byte[] key = Sha256.hash(
+                    Unpooled.copiedBuffer(PADDING_LABEL, root, paddingSeed).array());
+            new KeyStream(paddingLength).readBytes(key, 0, 0, entries, addedCount * entryLength, paddingLength);
+        }
         int[] offsets =
                 IntStream.range(0, entryCount).map(index -> index * entryLength).toArray();
         IntArrays.quickSort(

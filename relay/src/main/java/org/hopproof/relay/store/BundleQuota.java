@@ -6,7 +6,8 @@ import org.hopproof.relay.bundle.BundleHeader;
 
 /**
  * The limits on a relay's bundles: their total size, and the rate at which each network may replace its own. A bundle
- * that does not fit is refused, and never takes another network's memory. Thread-safe.
+ * that does not fit is refused, and never takes another network's memory. Expiring bundles count towards no limit of
+ * the main ones: they use the spare memory, and must be evicted while {@link #isOverCapacity}. Thread-safe.
  */
 final class BundleQuota {
     /** Bundles above this size share half of the capacity, so that a few members cannot take it from all others. */
@@ -26,27 +27,42 @@ final class BundleQuota {
     private final RateLimiter aheadLimiter;
 
     private final RateLimiter currentLimiter;
+    private final RateLimiter expiringLimiter;
     private long usedBytes;
+    private long expiringBytes;
     private long largeBytes;
 
     BundleQuota(long capacityBytes, Ticker ticker) {
         this.capacityBytes = capacityBytes;
         aheadLimiter = new RateLimiter(ticker::nanoTime, TOKENS_PER_SECOND / 2, BURST_TOKEN_COUNT);
         currentLimiter = new RateLimiter(ticker::nanoTime, TOKENS_PER_SECOND / 2, BURST_TOKEN_COUNT);
+        expiringLimiter = new RateLimiter(ticker::nanoTime, TOKENS_PER_SECOND / 2, BURST_TOKEN_COUNT);
     }
 
-    boolean isRateExceeded(int asn, boolean isCurrent) {
-        return (isCurrent ? currentLimiter : aheadLimiter).isExhausted(asn);
+    boolean isCurrentRateExceeded(int asn) {
+        return currentLimiter.isExhausted(asn);
+    }
+
+    boolean isRateExceeded(BundleHeader header, boolean isCurrent) {
+        return selectLimiter(header, isCurrent).isExhausted(header.getProver());
     }
 
     void chargeRate(BundleHeader header, boolean isCurrent) {
-        (isCurrent ? currentLimiter : aheadLimiter)
-                .takeTokens(header.getProver(), 1 + header.getBodyLength() / TOKEN_BYTES);
+        selectLimiter(header, isCurrent).takeTokens(header.getProver(), 1 + header.getBodyLength() / TOKEN_BYTES);
+    }
+
+    private RateLimiter selectLimiter(BundleHeader header, boolean isCurrent) {
+        return header.isExpiring() ? expiringLimiter : isCurrent ? currentLimiter : aheadLimiter;
     }
 
     /** Returns false, and changes nothing, if the bundle does not fit. */
     synchronized boolean reserveMemory(BundleHeader header) {
         int length = header.getBodyLength();
+        if (header.isExpiring()) {
+            boolean hasCapacity = getUsedBytes() + length <= capacityBytes;
+            expiringBytes += hasCapacity ? length : 0;
+            return hasCapacity;
+        }
         if (usedBytes + length > capacityBytes
                 || (length > LARGE_BYTES && largeBytes + length > capacityBytes / LARGE_CAPACITY_DIVISOR)) {
             return false;
@@ -56,7 +72,15 @@ final class BundleQuota {
     }
 
     synchronized void releaseMemory(BundleHeader header) {
-        addBytes(-header.getBodyLength());
+        if (header.isExpiring()) {
+            expiringBytes -= header.getBodyLength();
+        } else {
+            addBytes(-header.getBodyLength());
+        }
+    }
+
+    boolean isOverCapacity() {
+        return getUsedBytes() > capacityBytes;
     }
 
     private void addBytes(int delta) {
@@ -65,7 +89,7 @@ final class BundleQuota {
     }
 
     synchronized long getUsedBytes() {
-        return usedBytes;
+        return usedBytes + expiringBytes;
     }
 
     long getCapacityBytes() {

@@ -95,6 +95,7 @@ final class BundleReplicator implements Downloader.Listener {
     private final ObjectLinkedOpenHashSet<Fetch> fetchQueue = new ObjectLinkedOpenHashSet<>();
 
     private final Map<Integer, BundleHeader> announcedHeaders = new HashMap<>();
+    private final Map<Integer, BundleHeader> announcedExpiringHeaders = new HashMap<>();
     private final Map<Destination, List<BundleHeader>> unsentHeaders = new LinkedHashMap<>();
 
     BundleReplicator(BundleStore store, BundlePeers peers, BundleCounters counters, Ticker ticker) {
@@ -132,7 +133,11 @@ final class BundleReplicator implements Downloader.Listener {
             (BundlePeers.isHost(peerId) ? counters.hostBytes : counters.relayBytes).add(chunk.getLength());
             downloader.handleReply(peerId, chunk.header(), chunk.offset(), frame);
         } else if (operation == BundleFrames.QUERY) {
-            for (int asn : BundleFrames.readQuery(frame)) {
+            int[] asns = BundleFrames.readQuery(frame);
+            if (asns.length == 1 && asns[0] == BundleFrames.ALL_EXPIRING_PROVER) {
+                store.expiringBundles.listHeaders().forEach(header -> sendHeader(peerId, BundleFrames.OFFER, header));
+            }
+            for (int asn : asns) {
                 Bundle bundle = store.findCurrent(asn);
                 if (bundle != null) {
                     sendHeader(peerId, BundleFrames.OFFER, bundle.getHeader());
@@ -209,7 +214,7 @@ final class BundleReplicator implements Downloader.Listener {
     }
 
     private @Nullable Bundle findStored(BundleHeader header) {
-        return store.findBundles(header.getProver()).stream()
+        return store.findCandidates(header).stream()
                 .filter(bundle -> bundle.getHeader().hasSameName(header))
                 .findFirst()
                 .orElse(null);
@@ -217,6 +222,12 @@ final class BundleReplicator implements Downloader.Listener {
 
     private List<Fetch> getFetches(int asn) {
         return fetchesByAsn.getOrDefault(asn, List.of());
+    }
+
+    private List<Fetch> getMainFetches(int asn) {
+        return getFetches(asn).stream()
+                .filter(fetch -> !fetch.header.isExpiring())
+                .toList();
     }
 
     /** Returns null for a bundle that is outdated or over a limit. The signature, which costs most, is checked last. */
@@ -233,7 +244,7 @@ final class BundleReplicator implements Downloader.Listener {
         if ((!isCurrent && !hasCapacityAhead(directory, header)) || (conflicting != null && conflicting.isRunning())) {
             return null;
         }
-        if (store.quota.isRateExceeded(asn, isCurrent)) {
+        if (store.quota.isRateExceeded(header, isCurrent)) {
             counters.refusedBundles.increment();
             return null;
         }
@@ -244,24 +255,39 @@ final class BundleReplicator implements Downloader.Listener {
         if (conflicting != null) {
             cancelFetch(conflicting);
         }
+        boolean isCurrentMain = isCurrent && !header.isExpiring();
         if (!store.reserveMemory(header, isCurrent)) {
             counters.refusedBundles.increment();
-            if (isCurrent) {
+            if (isCurrentMain) {
                 store.endAwaiting(asn, header.getEpoch());
                 queries.addNetwork(directory.findIndex(asn));
             }
             return null;
         }
+        evictExpiringBundles();
         Fetch fetch = new Fetch(header, ticker.nanoTime());
         List<Fetch> fetches = new ArrayList<>(getFetches(asn));
         fetches.add(fetch);
         fetchesByAsn.put(asn, fetches);
         fetchQueue.add(fetch);
-        if (isCurrent) {
+        if (isCurrentMain) {
             updateAwaiting(header);
             queries.resetNetwork(directory.findIndex(asn));
         }
         return fetch;
+    }
+
+    /** Frees the spare memory that a main bundle has just reserved. */
+    private void evictExpiringBundles() {
+        while (store.quota.isOverCapacity()) {
+            if (!store.expiringBundles.evictBundle()) {
+                fetchQueue.stream()
+                        .filter(fetch -> fetch.header.isExpiring())
+                        .toList()
+                        .forEach(this::cancelFetch);
+                return;
+            }
+        }
     }
 
     private void updateAwaiting(BundleHeader header) {
@@ -275,8 +301,8 @@ final class BundleReplicator implements Downloader.Listener {
     private boolean hasCapacityAhead(Directory directory, BundleHeader header) {
         long aheadCount = Stream.concat(
                         getFetches(header.getProver()).stream().map(fetch -> fetch.header),
-                        store.findBundles(header.getProver()).stream().map(Bundle::getHeader))
-                .filter(other -> BundleStore.isAhead(other, directory))
+                        store.findCandidates(header).stream().map(Bundle::getHeader))
+                .filter(other -> other.isExpiring() == header.isExpiring() && BundleStore.isAhead(other, directory))
                 .count();
         return BundleStore.isAhead(header, directory) && aheadCount < BundleStore.MAX_AHEAD_COUNT;
     }
@@ -357,7 +383,8 @@ final class BundleReplicator implements Downloader.Listener {
     }
 
     private void announceBundle(BundleHeader header) {
-        if (!header.equals(announcedHeaders.put(header.getProver(), header))) {
+        Map<Integer, BundleHeader> announced = header.isExpiring() ? announcedExpiringHeaders : announcedHeaders;
+        if (!header.equals(announced.put(header.getProver(), header))) {
             topology.getConnectedRelays().forEach(index -> sendHeader(index, BundleFrames.ANNOUNCE, header));
         }
     }
@@ -391,18 +418,20 @@ final class BundleReplicator implements Downloader.Listener {
             return;
         }
         IntSet newRelays = topology.update(directory.getRelayCount());
+        newRelays.forEach(index -> BundleFrames.writeQuery(
+                List.of(BundleFrames.ALL_EXPIRING_PROVER), frame -> peers.sendFrame(index, frame)));
         changedAsns.forEach(asn -> handleChange(directory, asn));
         downloader.failStalledSources();
         for (int remaining = Math.min(fetchQueue.size(), MAX_FETCHES_PER_TICK); remaining > 0; remaining--) {
             Fetch fetch = fetchQueue.first();
             fetchQueue.addAndMoveToLast(fetch);
             if (ticker.nanoTime() - fetch.startNanos > BundleStore.RETENTION_NANOS
-                    && !fetch.header.isCurrent(directory)) {
+                    && (!fetch.header.isCurrent(directory) || (fetch.header.isExpiring() && !fetch.isRunning()))) {
                 cancelFetch(fetch);
             } else if (!fetch.isRunning()) {
                 chooseSource(fetch);
             }
-            if (fetch.needsSource()) {
+            if (fetch.needsSource() && !fetch.header.isExpiring()) {
                 queries.addNetwork(directory.findIndex(fetch.header.getProver()));
             }
         }
@@ -413,7 +442,7 @@ final class BundleReplicator implements Downloader.Listener {
         int index = directory.findIndex(asn);
         queries.resetNetwork(index);
         boolean isFetched = false;
-        for (Fetch fetch : getFetches(asn)) {
+        for (Fetch fetch : getMainFetches(asn)) {
             if (fetch.header.isCurrent(directory)) {
                 isFetched = true;
                 updateAwaiting(fetch.header);
@@ -421,7 +450,7 @@ final class BundleReplicator implements Downloader.Listener {
                 cancelFetch(fetch);
             }
         }
-        if (!isFetched && store.quota.isRateExceeded(asn, true)) {
+        if (!isFetched && store.quota.isCurrentRateExceeded(asn)) {
             store.endAwaiting(asn, directory.getEpoch(index));
         }
     }
@@ -431,7 +460,7 @@ final class BundleReplicator implements Downloader.Listener {
         if (directory.getEpoch(index) == 0 || store.findCurrent(asn) != null) {
             return false;
         }
-        for (Fetch fetch : getFetches(asn)) {
+        for (Fetch fetch : getMainFetches(asn)) {
             if (fetch.header.getEpoch() == directory.getEpoch(index)) {
                 return fetch.needsSource();
             }
@@ -445,7 +474,7 @@ final class BundleReplicator implements Downloader.Listener {
 
     /** Returns whether a header shows that the network seals its current epoch, and the bundle has yet to arrive. Thread-safe. */
     boolean isFetching(int asn, int epoch) {
-        return getFetches(asn).stream().anyMatch(fetch -> fetch.header.getEpoch() == epoch);
+        return getMainFetches(asn).stream().anyMatch(fetch -> fetch.header.getEpoch() == epoch);
     }
 
     private void sendHeader(int peerId, int operation, BundleHeader header) {

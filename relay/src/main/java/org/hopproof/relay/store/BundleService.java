@@ -93,10 +93,7 @@ public final class BundleService implements AutoCloseable {
         if (request.getByte(Frames.TYPE) == Frames.BUNDLES) {
             BundleFrames.Chunk chunk = BundleFrames.readChunk(request);
             ByteBuf reply = BundleFrames.createReadReply(
-                    chunk,
-                    peers.getOwnIndex() < 0
-                            ? List.of()
-                            : store.findBundles(chunk.header().getProver()));
+                    chunk, peers.getOwnIndex() < 0 ? List.of() : store.findCandidates(chunk.header()));
             counters.sentBytes.add(BundleFrames.getOperation(reply) == BundleFrames.DATA ? chunk.getLength() : 0);
             return reply;
         }

@@ -7,6 +7,7 @@ import io.netty.util.concurrent.Ticker;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.nio.file.Path;
+import java.time.InstantSource;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -52,6 +53,7 @@ public final class BundleStore implements AutoCloseable {
     private record Awaiting(int epoch, long deadlineNanos) {}
 
     final BundleQuota quota;
+    final ExpiringBundles expiringBundles;
 
     private final Ticker ticker;
     private final @Nullable BundleFiles files;
@@ -73,6 +75,7 @@ public final class BundleStore implements AutoCloseable {
     public BundleStore(@Nullable Path bundleDirectory, long capacityBytes, Ticker ticker) {
         this.ticker = ticker;
         quota = new BundleQuota(capacityBytes, ticker);
+        expiringBundles = new ExpiringBundles(ticker, this::releaseBundle);
         nextSaveRetryNanos = ticker.nanoTime();
         files = bundleDirectory == null ? null : new BundleFiles(bundleDirectory);
         if (files != null) {
@@ -104,7 +107,7 @@ public final class BundleStore implements AutoCloseable {
         return current == null ? null : current.findCurrent(asn);
     }
 
-    /** Returns all of a network's bundles: the current one, and then the others, the newest first. */
+    /** Returns all of a network's main bundles: the current one, and then the others, the newest first. */
     public List<Bundle> findBundles(int asn) {
         // A bundle joins its new table before it leaves the old one, and may move in either direction.
         Bundle before = findCurrent(asn);
@@ -119,6 +122,11 @@ public final class BundleStore implements AutoCloseable {
         }
         others.forEach(other -> bundles.add(other.bundle));
         return bundles;
+    }
+
+    /** Returns the network's main bundles or its expiring ones, whichever kind {@code header} names. */
+    List<Bundle> findCandidates(BundleHeader header) {
+        return header.isExpiring() ? expiringBundles.findBundles(header.getProver()) : findBundles(header.getProver());
     }
 
     /** Returns whether a bundle for {@code epoch}, which the store lacks, is expected within seconds. */
@@ -156,11 +164,11 @@ public final class BundleStore implements AutoCloseable {
                 && header.getEpoch() > directory.getLastEpoch(directory.findIndex(header.getProver()));
     }
 
-    /** Reserves memory for a bundle. A current one may take that of its own network's other bundles. */
+    /** Reserves memory for a bundle. A current main one may take that of its own network's other bundles. */
     boolean reserveMemory(BundleHeader header, boolean isCurrent) {
         if (quota.reserveMemory(header)) {
             return true;
-        } else if (isCurrent) {
+        } else if (isCurrent && !header.isExpiring()) {
             removeOthers(header.getProver(), other -> true);
         }
         return quota.reserveMemory(header);
@@ -168,8 +176,12 @@ public final class BundleStore implements AutoCloseable {
 
     /** Takes over a verified bundle, for which memory is reserved. */
     void addBundle(Bundle bundle) {
-        addOther(bundle);
-        classifyBundles(bundle.getHeader().getProver());
+        if (bundle.getHeader().isExpiring()) {
+            expiringBundles.addBundle(bundle, Objects.requireNonNull(snapshot).directory);
+        } else {
+            addOther(bundle);
+            classifyBundles(bundle.getHeader().getProver());
+        }
     }
 
     /** Follows the log and expires bundles. Returns the networks that have another epoch or key than at the last call. */
@@ -177,6 +189,7 @@ public final class BundleStore implements AutoCloseable {
         long nowNanos = ticker.nanoTime();
         this.isDirectoryCurrent = isDirectoryCurrent;
         IntSet changedAsns = directory.getHeight() > 0 ? adoptDirectory(directory) : IntSet.of();
+        expiringBundles.removeOutdatedBundles(directory, InstantSource.system());
         while (!expiries.isEmpty() && expiries.peek().deadlineNanos - nowNanos <= 0) {
             Expiry expiry = expiries.remove();
             removeOthers(expiry.bundle.getHeader().getProver(), expiry::equals);
@@ -286,11 +299,13 @@ public final class BundleStore implements AutoCloseable {
     }
 
     private void removeOthers(int asn, Predicate<Expiry> condition) {
-        getOthers(asn).filter(condition).forEach(other -> {
-            quota.releaseMemory(other.bundle.getHeader());
-            removedBundles.add(other.bundle);
-        });
+        getOthers(asn).filter(condition).forEach(other -> releaseBundle(other.bundle));
         putOthers(asn, getOthers(asn).filter(condition.negate()).toList());
+    }
+
+    private void releaseBundle(Bundle bundle) {
+        quota.releaseMemory(bundle.getHeader());
+        removedBundles.add(bundle);
     }
 
     /** Returns the bundles that no finder returns any longer. The caller releases their bodies. */
@@ -319,6 +334,7 @@ public final class BundleStore implements AutoCloseable {
             }
         }
         otherBundles.keySet().forEach(asn -> removeOthers(asn, other -> true));
+        expiringBundles.removeAllBundles();
         removedBundles.addAll(loadedBundles);
         loadedBundles = List.of();
     }

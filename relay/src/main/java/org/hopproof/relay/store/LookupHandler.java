@@ -99,32 +99,39 @@ public final class LookupHandler {
         if (current != null && current.getEpoch() == epoch) {
             entryIndexes[index] = current.findEntry(idHigh, idLow);
             if (entryIndexes[index] < 0) {
-                entryIndexes[index] = current.findExpiringEntry(idHigh, idLow, InstantSource.system());
-            }
-            if (entryIndexes[index] < 0) {
-                bundles[index] = null;
-                entryIndexes[index] = LookupFrames.MISS;
+                findExpiringEntry(index, LookupFrames.MISS);
             }
             return;
         }
         int prover = batch.getInt(offset + LookupFrames.PROVER);
         boolean hasEpoch = false;
         for (Bundle bundle : store.findBundles(prover)) {
-            if (bundle.getEpoch() != epoch) {
-                continue;
-            }
-            hasEpoch = true;
-            entryIndexes[index] = bundle.findEntry(idHigh, idLow);
-            if (entryIndexes[index] < 0) {
-                entryIndexes[index] = bundle.findExpiringEntry(idHigh, idLow, InstantSource.system());
-            }
+            hasEpoch |= bundle.getEpoch() == epoch;
+            entryIndexes[index] = bundle.getEpoch() == epoch ? bundle.findEntry(idHigh, idLow) : -1;
             if (entryIndexes[index] >= 0) {
                 bundles[index] = bundle;
                 return;
             }
         }
+        findExpiringEntry(
+                index, !hasEpoch && store.isAwaited(prover, epoch) ? LookupFrames.AWAITED : LookupFrames.MISS);
+    }
+
+    /** Completes {@link #findEntry} for an id that is in no main bundle. */
+    private void findExpiringEntry(int index, int missKind) {
+        int offset = index * LookupFrames.LOOKUP_LENGTH;
+        for (Bundle bundle : store.expiringBundles.findBundles(batch.getInt(offset + LookupFrames.PROVER))) {
+            entryIndexes[index] = bundle.findExpiringEntry(
+                    batch.getLong(offset + LookupFrames.ID_HIGH),
+                    batch.getLong(offset + LookupFrames.ID_LOW),
+                    InstantSource.system());
+            if (entryIndexes[index] >= 0 && bundle.getEpoch() == batch.getInt(offset + LookupFrames.EPOCH)) {
+                bundles[index] = bundle;
+                return;
+            }
+        }
         bundles[index] = null;
-        entryIndexes[index] = !hasEpoch && store.isAwaited(prover, epoch) ? LookupFrames.AWAITED : LookupFrames.MISS;
+        entryIndexes[index] = missKind;
     }
 
     /** A lookup whose result does not fit stays in {@code lookups}. */

@@ -41,7 +41,7 @@ class BundleReplicatorTest {
     }
 
     private static boolean hasBundle(Node node, Bundle bundle) {
-        return node.store.findBundles(bundle.getHeader().getProver()).stream()
+        return node.store.findCandidates(bundle.getHeader()).stream()
                 .anyMatch(stored -> stored.getHeader().equals(bundle.getHeader()));
     }
 
@@ -50,6 +50,75 @@ class BundleReplicatorTest {
                 .mapToLong(bundle ->
                         relays.advanceUntil(() -> relays.nodes.stream().allMatch(node -> hasBundle(node, bundle))))
                 .sum();
+    }
+
+    private Bundle publishExpiringBundle(Member member, int epoch, int entryCount, long expiryMillis) {
+        Bundle bundle = member.createExpiringBundle(epoch, entryCount, expiryMillis);
+        relays.offerBundle(0, bundle);
+        waitUntilSpread(List.of(bundle));
+        return bundle;
+    }
+
+    @Test
+    void expiringBundleIsEvictedForTheMainBundleOfAnyNetwork() {
+        long capacityBytes = 2 * 32 * (16 + Member.SEALED_LENGTH);
+        addRelays(3, 2, capacityBytes);
+        Member rotating = relays.addMember(0);
+        Member other = relays.addMember(0);
+        Bundle main = publishEpoch(rotating, 0, 1, 32);
+        Bundle expiring = publishExpiringBundle(rotating, 1, 32, Long.MAX_VALUE);
+
+        waitUntilSpread(List.of(main, publishEpoch(other, 0, 1, 32)));
+        relays.offerBundle(0, expiring);
+        relays.advanceMillis(5_000);
+
+        assertThat(relays.nodes)
+                .allMatch(node -> hasBundle(node, main) && !hasBundle(node, expiring))
+                .allMatch(node -> node.store.quota.getUsedBytes() == capacityBytes);
+    }
+
+    @Test
+    void fetchOfAnExpiringBundleIsCancelledForAMainBundle() {
+        long capacityBytes = 32 * (16 + Member.SEALED_LENGTH);
+        addRelays(1, 1, capacityBytes);
+        Member member = relays.addMember(0);
+        relays.advanceMillis(Timing.PROBE_INTERVAL_MILLIS);
+        relays.offerBundle(0, member.createExpiringBundle(1, 32, Long.MAX_VALUE));
+        Bundle main = member.createBundle(1, 32);
+        relays.offerBundle(0, main);
+
+        waitUntilSpread(List.of(main));
+        assertThat(relays.nodes.get(0).store.quota.getUsedBytes()).isEqualTo(capacityBytes);
+    }
+
+    @Test
+    void newRelayFetchesExpiringBundlesWithoutAHost() {
+        addRelays(2, 2, CAPACITY_BYTES);
+        Member member = relays.addMember(0);
+        publishEpoch(member, 0, 1, 32);
+        Bundle expiring = publishExpiringBundle(member, 1, 32, Long.MAX_VALUE);
+        relays.areHostsSilent = true;
+        relays.advanceMillis(120_000);
+
+        Node node = relays.addRelay(0, CAPACITY_BYTES);
+
+        relays.advanceUntil(() -> hasBundle(node, expiring));
+    }
+
+    @Test
+    void expiredOrSupersededBundleReleasesItsMemory() {
+        addRelays(1, 1, CAPACITY_BYTES);
+        BundleQuota quota = relays.nodes.get(0).store.quota;
+        Member member = relays.addMember(0);
+        Bundle main = publishEpoch(member, 0, 1, 32);
+        publishExpiringBundle(member, 1, 32, 1);
+        relays.advanceMillis(2_000);
+        assertThat(quota.getUsedBytes()).isEqualTo(main.getHeader().getBodyLength());
+
+        publishExpiringBundle(member, 1, 32, Long.MAX_VALUE);
+        publishEpoch(member, 0, 2, 32);
+        relays.advanceMillis(62_000);
+        assertThat(quota.getUsedBytes()).isEqualTo(main.getHeader().getBodyLength());
     }
 
     /** The properties relayCount and networkCount scale it up for journal/bundle-distribution.md. */

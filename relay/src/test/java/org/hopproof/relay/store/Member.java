@@ -26,6 +26,11 @@ public record Member(InMemoryLog log, int asn, NetworkKeys keys) {
                 .buildBundle(root, keys.getSigner(), log.getFederation().publicKey());
     }
 
+    public Bundle createExpiringBundle(int epoch, int entryCount, long expiryMillis) {
+        return BundleWriter.createExpiring(asn, epoch, createRoot(epoch), SEALED_LENGTH, entryCount, expiryMillis)
+                .buildBundle(new byte[1], keys.getSigner(), log.getFederation().publicKey());
+    }
+
     public Command createCommit(int epoch) {
         return Commands.commit(
                 log.getDirectory(), asn, keys, epoch, log.getDirectory().getSize(), createRoot(epoch));

@@ -13,7 +13,7 @@ import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
-import java.util.function.IntFunction;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import org.hopproof.log.client.InMemoryLog;
 import org.hopproof.log.directory.Commands;
@@ -24,6 +24,7 @@ import org.hopproof.net.Identity;
 import org.hopproof.relay.RelayNetwork;
 import org.hopproof.relay.bundle.Bundle;
 import org.hopproof.relay.bundle.BundleFrames;
+import org.hopproof.relay.bundle.BundleHeader;
 import org.hopproof.relay.link.Timing;
 
 /** Replicators in virtual time. Each sends and receives 300 Mbit/s; round trips are 2 ms in a site and 200 ms between sites. */
@@ -39,7 +40,7 @@ final class SimulatedRelays implements AutoCloseable {
     private final MockTicker ticker = Ticker.newMockTicker();
     private final PriorityQueue<Event> events =
             new PriorityQueue<>(Comparator.comparingLong(Event::nanos).thenComparingLong(Event::sequence));
-    private final Map<Integer, Bundle> offeredBundles = new HashMap<>();
+    private final Map<BundleHeader, Bundle> offeredBundles = new HashMap<>();
     private long eventCount;
     long totalBytes;
     long distantDataBytes;
@@ -90,7 +91,7 @@ final class SimulatedRelays implements AutoCloseable {
         public void sendFrame(int peerId, ByteBuf frame) {
             int operation = BundleFrames.getOperation(frame);
             if (peerId < 0 && operation == BundleFrames.READ && !areHostsSilent) {
-                queueFrame(peerId, createReply(frame, asn -> List.of(offeredBundles.get(asn))));
+                queueFrame(peerId, createReply(frame, header -> List.of(offeredBundles.get(header))));
             } else if (peerId >= 0 && peerId != index && filter.test(frame)) {
                 Node target = nodes.get(peerId);
                 totalBytes += frame.writerIndex();
@@ -109,7 +110,7 @@ final class SimulatedRelays implements AutoCloseable {
             receiveEndNanos = computeEndNanos(receiveEndNanos, frame);
             scheduleTask(receiveEndNanos, () -> {
                 if (BundleFrames.getOperation(frame) == BundleFrames.READ) {
-                    sendFrame(peerId, createReply(frame, store::findBundles));
+                    sendFrame(peerId, createReply(frame, store::findCandidates));
                 } else {
                     replicator.handleFrame(peerId, frame);
                     replicator.flushHeaders();
@@ -122,11 +123,10 @@ final class SimulatedRelays implements AutoCloseable {
         return Math.max(busyUntilNanos, ticker.nanoTime()) + (long) (frame.writerIndex() * NANOS_PER_BYTE);
     }
 
-    private static ByteBuf createReply(ByteBuf read, IntFunction<List<Bundle>> finder) {
+    private static ByteBuf createReply(ByteBuf read, Function<BundleHeader, List<Bundle>> finder) {
         try {
             BundleFrames.Chunk chunk = BundleFrames.readChunk(read);
-            return BundleFrames.createReadReply(
-                    chunk, finder.apply(chunk.header().getProver()));
+            return BundleFrames.createReadReply(chunk, finder.apply(chunk.header()));
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
@@ -161,7 +161,7 @@ final class SimulatedRelays implements AutoCloseable {
 
     void offerBundle(int relayIndex, Bundle bundle) {
         int asn = bundle.getHeader().getProver();
-        offeredBundles.put(asn, bundle);
+        offeredBundles.put(bundle.getHeader(), bundle);
         BundleFrames.writeHeaders(
                 BundleFrames.OFFER,
                 List.of(bundle.getHeader()),
