@@ -233,7 +233,7 @@ final class SimulatedFederation implements Clock {
             if (prover.behavior == Behavior.DOWN) {
                 return Reason.UNREACHABLE;
             }
-            if (inFlightCount >= transportWindowSize) {
+            if (prover.isWindowFull || inFlightCount >= transportWindowSize) {
                 refusedQuestionCount++;
                 return Reason.OVERLOADED;
             }

@@ -28,6 +28,9 @@ final class SimulatedProver {
         DOWN
     }
 
+    /** Whether the transport refuses the questions to this prover as back pressure. */
+    boolean isWindowFull;
+
     private record OwnTree(Policy policy, CommitmentTree tree, Directory directory) implements OwnCommitment {
         @Override
         public int getEpoch() {

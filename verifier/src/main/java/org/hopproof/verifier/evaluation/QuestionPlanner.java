@@ -40,6 +40,9 @@ final class QuestionPlanner {
     /** By the index of an end, why it got no answer when it was last fetched. */
     private final Reason[] causes;
 
+    /** By the index of an end, whether back pressure held back its question when it was last fetched. */
+    private final boolean[] blockedEnds;
+
     private long planNumber;
     private boolean hasExclusion;
     private boolean hasRefusal;
@@ -54,6 +57,7 @@ final class QuestionPlanner {
         words = evaluator.words;
         fetchedPlans = new long[words.length];
         causes = new Reason[words.length];
+        blockedEnds = new boolean[words.length];
     }
 
     /** Fetches what the gap lacks, and returns the cause of the answers that stay missing. */
@@ -124,7 +128,7 @@ final class QuestionPlanner {
         // A lookup goes no further than this host's relay.
         boolean isLookup = fetcher.isLookingUp;
         int roundTripMillis = isLookup ? 0 : getRoundTripMillis(endIndex);
-        if ((evaluation.hasFlag(Evaluation.HEDGED) && mayAskEarly)
+        if ((isOverdue(endIndex) && mayAskEarly)
                 || !isPending(endIndex)
                 || LinkEnd.getFailure(words[endIndex]) != Reason.NONE
                 || (!isLookup && roundTripMillis + getRoundTripMillis(endIndex ^ 1) > maxTwoRoundsMillis)) {
@@ -137,9 +141,14 @@ final class QuestionPlanner {
     /** Returns whether the end says provider, or may yet say it in answer to {@link #fetchUnprovenHop}. */
     private boolean mayExtendRamp(int endIndex) {
         return getAnswer(endIndex) == Answer.PROVIDER
-                || (!evaluation.hasFlag(Evaluation.HEDGED)
+                || (!isOverdue(endIndex)
                         && result.getHopType(endIndex >> 1) == HopType.UNPROVEN
                         && isPending(endIndex));
+    }
+
+    /** A blocked end is overdue at once, because its path may be refused before the hedge timer expires. */
+    private boolean isOverdue(int endIndex) {
+        return evaluation.hasFlag(Evaluation.HEDGED) || (fetchedPlans[endIndex] == planNumber && blockedEnds[endIndex]);
     }
 
     private boolean isPending(int endIndex) {
@@ -203,9 +212,13 @@ final class QuestionPlanner {
     }
 
     private void fetchIfMissing(int endIndex) {
-        if (fetchedPlans[endIndex] != planNumber && getAnswer(endIndex) == Answer.NONE && !evaluation.isBlocked) {
+        if (fetchedPlans[endIndex] != planNumber && getAnswer(endIndex) == Answer.NONE) {
             fetchedPlans[endIndex] = planNumber;
+            boolean wasBlocked = evaluation.isBlocked;
+            evaluation.isBlocked = false;
             Reason cause = fetcher.fetchAnswer(endIndex, words, false);
+            blockedEnds[endIndex] = evaluation.isBlocked;
+            evaluation.isBlocked |= wasBlocked;
             causes[endIndex] = cause;
             hasRefusal |= cause == Reason.BUDGET_EXCEEDED;
             recordCause(endIndex >> 1, cause);

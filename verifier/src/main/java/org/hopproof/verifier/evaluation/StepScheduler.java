@@ -179,16 +179,12 @@ public final class StepScheduler {
         if (evaluation.awaitedCount < evaluation.getInt(Evaluation.WAIT_COUNT)) {
             evaluation.setFlags(Evaluation.EAGER, true);
         }
-        if (evaluation.isBlocked) {
-            // Only one prover is congested, so the path must not delay the deferred ones.
-            suspendEvaluation(getBackOffMillis());
-            return;
-        }
-        if (!evaluation.hasFlag(Evaluation.SENT)) {
+        if (evaluation.awaitedCount > 0 && !evaluation.hasFlag(Evaluation.SENT)) {
             evaluation.setFlags(Evaluation.SENT, true);
             evaluation.setInt(Evaluation.SEND_DELAY_MILLIS, (int) (log.getNowMillis() - evaluation.getArrivalMillis()));
         }
-        suspendEvaluation(getHedgeMillis());
+        // Only one prover of a blocked path is congested, so the path must not delay the deferred ones.
+        suspendEvaluation(Math.min(getHedgeMillis(), evaluation.isBlocked ? getBackOffMillis() : NEVER));
     }
 
     /** Follows the end of one wait. {@code mayNeedQuestion} says that the outcome may be the cause of a further question. */
