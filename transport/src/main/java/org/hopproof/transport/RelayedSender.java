@@ -63,6 +63,9 @@ final class RelayedSender implements QuestionSender {
     /** The attempts at persistently late hosts at the last timer, and those that have begun since. */
     private int lateAttemptCount;
 
+    /** The hosts of those attempts. */
+    private int lateHostCount;
+
     RelayedSender(EndpointLoop loop, PeerTable peers) {
         this.loop = loop;
         this.peers = peers;
@@ -78,13 +81,31 @@ final class RelayedSender implements QuestionSender {
         if (destination == null) {
             return Reason.UNREACHABLE;
         }
-        boolean isLate = destination.lateness.isPersistent(loop.getPassMillis());
-        if (destination.attempts.getSize() >= WINDOW_SIZE || (isLate && lateAttemptCount >= LATE_WINDOW_SIZE)) {
+        if (isAtLateLimit(destination)) {
+            destination = chooseDestinationWithinLimit(directory, proverIndex, 0);
+        }
+        if (destination == null || destination.attempts.getSize() >= WINDOW_SIZE) {
             return Reason.OVERLOADED;
         }
-        lateAttemptCount += isLate ? 1 : 0;
         beginAttempt(destination, pending.addQuestion(question, tag, proverIndex));
         return Reason.NONE;
+    }
+
+    /** A host below its equal share may exceed {@link #LATE_WINDOW_SIZE}, until the attempts of the others have ended. */
+    private boolean isAtLateLimit(Destination destination) {
+        if (lateAttemptCount < LATE_WINDOW_SIZE || !destination.lateness.isPersistent(loop.getPassMillis())) {
+            return false;
+        }
+        int hostCount = Math.max(1, lateHostCount + (destination.isActive ? 0 : 1));
+        return destination.attempts.getSize() >= LATE_WINDOW_SIZE / hostCount;
+    }
+
+    /** Like {@link #chooseDestination}, without the late hosts that are at their limit. */
+    private @Nullable Destination chooseDestinationWithinLimit(Directory directory, int proverIndex, int askedSlots) {
+        Destination destination = chooseDestination(directory, proverIndex, askedSlots);
+        return destination != null && isAtLateLimit(destination)
+                ? chooseDestinationWithinLimit(directory, proverIndex, askedSlots | 1 << chosenSlot)
+                : destination;
     }
 
     @Override
@@ -162,6 +183,10 @@ final class RelayedSender implements QuestionSender {
 
     private void beginAttempt(Destination destination, int handle) {
         pending.beginAttempt(handle, chosenSlot);
+        if (destination.lateness.isPersistent(loop.getPassMillis())) {
+            lateAttemptCount++;
+            lateHostCount += destination.isActive ? 0 : 1;
+        }
         if (destination.attempts.getSize() == 0) {
             destination.restartTimer();
         }
@@ -426,7 +451,7 @@ final class RelayedSender implements QuestionSender {
     private void retryAtOtherHost(int handle) {
         Destination other = pending.isComplete(handle)
                 ? null
-                : chooseDestination(
+                : chooseDestinationWithinLimit(
                         peers.getDirectory(), pending.getProverIndex(handle), pending.getAskedSlots(handle));
         if (other != null) {
             beginAttempt(other, handle);
@@ -503,13 +528,13 @@ final class RelayedSender implements QuestionSender {
             queueDelay.halveDelay();
         }
         lateAttemptCount = 0;
-        boolean areAllLate = true;
+        lateHostCount = 0;
         for (int index = 0; index < active.size(); index++) {
             boolean isLate = active.get(index).lateness.isPersistent(nowMillis);
             lateAttemptCount += isLate ? active.get(index).attempts.getSize() : 0;
-            areAllLate &= isLate;
+            lateHostCount += isLate ? 1 : 0;
         }
-        if (areAllLate) {
+        if (lateHostCount == active.size()) {
             admissionDelay.halveDelay();
         }
         return !active.isEmpty();

@@ -3,6 +3,7 @@ package org.hopproof.transport;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.hopproof.transport.TransportFixture.answered;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
@@ -11,6 +12,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import org.hopproof.core.verdict.Reason;
+import org.hopproof.log.directory.Directory;
 import org.hopproof.net.Polling;
 import org.hopproof.relay.link.Frames;
 import org.hopproof.transport.TransportFixture.TestHost;
@@ -21,6 +23,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class LateProverTest {
     private static final int QUERIER = 1;
     private static final int DELAY_MILLIS = 200;
+    private static final int OFFERED_COUNT = 2 * RelayedSender.LATE_WINDOW_SIZE;
 
     /** No other prover is asked, as beside sealed answers. */
     @ParameterizedTest
@@ -67,6 +70,57 @@ class LateProverTest {
         } finally {
             executor.shutdownNow();
         }
+    }
+
+    @Test
+    void standbyGetsTheQuestionsThatExceedTheLimitOfALateHost() throws Exception {
+        try (TransportFixture fixture = new TransportFixture(1)) {
+            TestHost querier = fixture.startHost(QUERIER, 0);
+            TestHost lateHost = fixture.startHost(2, 0);
+            querier.warmUp(2);
+            TestHost standby = fixture.startHost(2, 0);
+            Polling.waitUntil(() -> querier.endpoint.peers.findPeer(standby.getHostIndex()) != null);
+
+            List<Integer> acceptedCounts = countAcceptedQuestions(querier, List.of(lateHost));
+
+            assertThat(acceptedCounts).containsExactly(OFFERED_COUNT);
+        }
+    }
+
+    @Test
+    void lateHostThatFillsTheLimitLeavesAShareToAnother() throws Exception {
+        try (TransportFixture fixture = new TransportFixture(1)) {
+            TestHost querier = fixture.startHost(QUERIER, 0);
+            List<TestHost> lateHosts = List.of(fixture.startHost(2, 0), fixture.startHost(3, 0));
+            lateHosts.forEach(host -> querier.warmUp(host.asn));
+
+            assertThat(countAcceptedQuestions(querier, lateHosts))
+                    .containsExactly(RelayedSender.LATE_WINDOW_SIZE, RelayedSender.LATE_WINDOW_SIZE / 2);
+        }
+    }
+
+    /** Marks {@code lateHosts} as late, and asks each one's prover in turn. One task does it all, so no reply intervenes. */
+    private static List<Integer> countAcceptedQuestions(TestHost querier, List<TestHost> lateHosts) {
+        CompletableFuture<List<Integer>> counts = new CompletableFuture<>();
+        querier.endpoint.executeOnFirstLoop(loop -> {
+            RelayedSender sender = new RelayedSender(loop, querier.endpoint.peers);
+            Directory directory = querier.endpoint.peers.getDirectory();
+            List<Integer> acceptedCounts = new ArrayList<>();
+            for (TestHost host : lateHosts) {
+                Lateness lateness =
+                        sender.getDestination(querier.endpoint.peers.findPeer(host.getHostIndex())).lateness;
+                lateness.addSample(DELAY_MILLIS, loop.getPassMillis() - 1_000);
+                lateness.addSample(DELAY_MILLIS, loop.getPassMillis());
+                int acceptedCount = 0;
+                for (int tag = 0; tag < OFFERED_COUNT; tag++) {
+                    Reason reason = sender.sendQuestion(directory, directory.findIndex(host.asn), new Question(), tag);
+                    acceptedCount += reason == Reason.NONE ? 1 : 0;
+                }
+                acceptedCounts.add(acceptedCount);
+            }
+            counts.complete(acceptedCounts);
+        });
+        return counts.orTimeout(60, TimeUnit.SECONDS).join();
     }
 
     @Test
