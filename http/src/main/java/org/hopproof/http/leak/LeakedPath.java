@@ -3,6 +3,7 @@ package org.hopproof.http.leak;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.util.Arrays;
+import org.hopproof.core.path.NormalizedPath;
 import org.hopproof.core.path.Role;
 import org.hopproof.core.path.Update;
 import org.hopproof.core.verdict.Result;
@@ -66,9 +67,13 @@ final class LeakedPath {
         return new DecodedPath(route, result);
     }
 
+    /** Ignores the prepends of {@code update}, since a leak is listed without them. */
     boolean hasPathOf(Update update) {
-        Update route = decode().route();
-        return Arrays.equals(route.path, 0, route.pathLength, update.path, 0, update.pathLength);
+        NormalizedPath listedPath = new NormalizedPath();
+        NormalizedPath path = new NormalizedPath();
+        return listedPath.loadUpdate(decode().route()) == null
+                && path.loadUpdate(update) == null
+                && Arrays.equals(listedPath.asns, 0, listedPath.length, path.asns, 0, path.length);
     }
 
     byte[] getEncoded() {

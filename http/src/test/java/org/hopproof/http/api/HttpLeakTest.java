@@ -148,6 +148,12 @@ class HttpLeakTest extends HttpTestBase {
 
         assertThat(result.path("evidence")).isNotEmpty();
         assertThat(result.toString()).doesNotContain("communities");
+        String prependedExample = example.replace("64505,", "64505,64505,");
+        assertThat(prependedExample).isNotEqualTo(example);
+        waitUntil(
+                () -> Json.MAPPER.readTree(fixture.sendAsOperator("POST", "verify?evidence=true", prependedExample)
+                        .body()),
+                response -> response.path("leak_proven").asBoolean());
         assertThat(client.get("verify?evidence=true&path=" + LEAKED_PATH, JsonNode.class)
                         .path("leak_proven")
                         .asBoolean())
