@@ -4,9 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Map;
 import java.util.function.IntFunction;
+import org.hopproof.core.path.Role;
 import org.hopproof.core.path.Update;
 import org.hopproof.core.policy.AspaRecords;
 import org.hopproof.core.policy.Policy;
+import org.hopproof.core.verdict.Verdict;
 import org.hopproof.verifier.SimulatedProver.Behavior;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -57,6 +59,27 @@ class VerdictExpiryTest extends SimulationTestBase {
         changeAndStopWitness();
 
         assertLeakExpiresAfter(22_000);
+    }
+
+    /** A standby may learn its network's change 20 s late. With an interval of 0, both changes share a scan. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1_000})
+    void epochDoesNotProlongAVerdictThatAnOwnChangeOutdates(int intervalMillis) {
+        Router ownRouter = new Router(federation.createVerifier(LEAKER).createClient("own"), 0);
+        ownRouter.announceRoute(1, createReceivedPath(EAST, WEST, ORIGIN));
+        ownRouter.announceRoute(2, createReceivedPath(WEST, EAST, STUB));
+        ownRouter.announceRoute(3, SimulatedFederation.createTaggedPath(EAST, WEST, ORIGIN));
+        assertThat(ownRouter.results.values()).allMatch(result -> result.verdict == Verdict.VALID);
+        federation.provers.get(WEST).behavior = Behavior.DOWN;
+        federation.commitPolicy(new Policy(WEST, NONE, listAsns(EAST), NONE));
+        federation.advanceTime(intervalMillis);
+
+        federation.commitPolicy(new Policy(LEAKER, listAsns(WEST), NONE, listAsns(EAST)));
+
+        waitUntil(8_000, () -> ownRouter.results.get(1L).verdict != Verdict.VALID);
+        federation.advanceTime(10_000);
+        assertThat(ownRouter.results.get(2L).verdict).isEqualTo(Verdict.VALID);
+        assertThat(ownRouter.results.get(3L).verdict).isEqualTo(Verdict.VALID);
     }
 
     @Test
@@ -163,6 +186,12 @@ class VerdictExpiryTest extends SimulationTestBase {
             federation.advanceTime(route % 200 == 0 ? 1 : 0);
         }
         federation.advanceTime(3_000);
+    }
+
+    private static Update createReceivedPath(int... path) {
+        Update update = SimulatedFederation.createTaggedPath(path);
+        update.role = Role.UNSPECIFIED;
+        return update;
     }
 
     private void announceLeak() {

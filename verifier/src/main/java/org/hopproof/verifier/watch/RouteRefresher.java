@@ -17,6 +17,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import org.hopproof.core.crypto.SecretHash;
+import org.hopproof.core.path.Role;
+import org.hopproof.core.policy.Policy;
 import org.hopproof.log.client.LogView;
 import org.hopproof.verifier.cache.AnswerCache;
 import org.hopproof.verifier.evaluation.Evaluation;
@@ -130,6 +132,13 @@ final class RouteRefresher {
         int expiryMillis;
         boolean affectsAllPaths;
 
+        /** The verifier's own policy before these changes, or null if they do not include it. */
+        @Nullable
+        Policy previousPolicy;
+
+        /** The expiry of the verdicts whose own hop differs from {@link #previousPolicy}. */
+        int ownExpiryMillis;
+
         Changes(int expiryMillis) {
             this.expiryMillis = expiryMillis;
         }
@@ -233,6 +242,14 @@ final class RouteRefresher {
         Changes changes = openChanges(getNowMillis() + REFRESH_MARGIN_MILLIS, 0);
         changes.affectsAllPaths = true;
         changes.deadline.setIfEarlier(getNowMillis() + scanMillis);
+    }
+
+    /** Follows {@link #refreshAllPaths}. A standby may learn an own change 20 s late, so no epoch's expiry may prolong it. */
+    private void recordOwnChange(Policy previousPolicy) {
+        if (waitingChanges != null && waitingChanges.previousPolicy == null) {
+            waitingChanges.previousPolicy = previousPolicy;
+            waitingChanges.ownExpiryMillis = getNowMillis() + REFRESH_MARGIN_MILLIS;
+        }
     }
 
     /** Retries a path that lacks a link token or a peer claim. It waits twice as long while the cache gets no new answer. */
@@ -348,6 +365,9 @@ final class RouteRefresher {
             refreshAllPaths(STALE_LOG_SCAN_MILLIS);
         } else if (snapshot != lastSnapshot) {
             refreshAllPaths(snapshot == null ? LOST_COMMITMENT_SCAN_MILLIS : DEADLINE_MILLIS);
+        }
+        if (snapshot != lastSnapshot && lastSnapshot != null) {
+            recordOwnChange(lastSnapshot.getPolicy());
         }
         lastSnapshot = snapshot;
         wasLogUsable = log.isUsable();
@@ -473,8 +493,14 @@ final class RouteRefresher {
 
     /** Returns whether the path was submitted for an evaluation. */
     private boolean scanPath(int pathId) {
-        // An evaluation ends on the newest view, so its path needs nothing.
-        if (paths.hasFlag(pathId, FREE | EVALUATING)) {
+        if (paths.hasFlag(pathId, FREE)) {
+            return false;
+        }
+        for (int index = 0; index < scans.size(); index++) {
+            limitExpiryIfOwnHopChanged(pathId, scans.get(index).changes);
+        }
+        // An evaluation ends on the newest view, so its path needs no further one.
+        if (paths.hasFlag(pathId, EVALUATING)) {
             return false;
         }
         boolean isDue = false;
@@ -493,6 +519,17 @@ final class RouteRefresher {
             return true;
         }
         return false;
+    }
+
+    private void limitExpiryIfOwnHopChanged(int pathId, @Nullable Changes changes) {
+        if (changes == null || changes.previousPolicy == null || paths.getRole(pathId) == Role.OBSERVER) {
+            return;
+        }
+        int neighbor = paths.getAsn(pathId, paths.getLength(pathId) - 1);
+        if (lastSnapshot == null
+                || lastSnapshot.getPolicy().getRelation(neighbor) != changes.previousPolicy.getRelation(neighbor)) {
+            paths.limitExpiry(pathId, changes.ownExpiryMillis);
+        }
     }
 
     /** Returns whether the path was submitted for an evaluation. A running evaluation checks the expiry when it ends. */

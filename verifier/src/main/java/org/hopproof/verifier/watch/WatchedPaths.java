@@ -239,6 +239,14 @@ final class WatchedPaths extends PathStore {
         }
     }
 
+    /** Sets the expiry, unless the path has an earlier one. */
+    void limitExpiry(int id, int expiryMillis) {
+        startExpiry(id, expiryMillis);
+        if (expiryMillis - getExpiryMillis(id) < 0) {
+            writeField(id, EXPIRY, expiryMillis);
+        }
+    }
+
     @Override
     public long getByteCount() {
         return super.getByteCount() + idsByKey.getByteCount();
