@@ -42,12 +42,8 @@ final class Alternatives {
 
     private Alternatives() {}
 
-    /**
-     * Returns the routes to return, ordered by next hop, which stands in for the neighbor's unknown router id.
-     *
-     * @param prefersOtherMembers whether the router prefers another member's route to an iBGP one, as FRR does
-     */
-    static List<Alternative> selectRoutes(List<Alternative> candidates, boolean prefersOtherMembers) {
+    /** Returns the routes to return, ordered by next hop, which stands in for the neighbor's unknown router id. */
+    static List<Alternative> selectRoutes(List<Alternative> candidates) {
         if (candidates.size() < 2) {
             return candidates;
         }
@@ -66,9 +62,9 @@ final class Alternatives {
                 && route.multiExitDiscriminator > lowestDiscriminators.getOrDefault(route.firstAsn, 0L));
         if (selected.stream().anyMatch(route -> !route.isInternal && BEST_FIRST.compare(route, best) == 0)) {
             selected.removeIf(Alternative::isInternal);
-        } else if (prefersOtherMembers
-                && selected.stream().anyMatch(route -> !route.isReflected && BEST_FIRST.compare(route, best) == 0)) {
-            // FRR would install both copies as a multipath route, and two routers would forward to each other.
+        } else if (selected.stream().anyMatch(route -> !route.isReflected && BEST_FIRST.compare(route, best) == 0)) {
+            // Another member's route. With multipath a router would install an equal iBGP copy beside it, and two
+            // routers would forward to each other.
             selected.removeIf(Alternative::isReflected);
         }
         selected.sort(Comparator.comparing(Alternative::nextHop, Arrays::compareUnsigned));

@@ -510,7 +510,7 @@ final class ReturnedRoutes {
                 }
             }
         }
-        return Alternatives.selectRoutes(alternatives, target.mayBeFrr);
+        return Alternatives.selectRoutes(alternatives);
     }
 
     /**

@@ -110,10 +110,10 @@ class AlternativesTest extends BgpSessionTestBase {
     }
 
     @Test
-    void onlyFrrPrefersAnotherMembersRouteToAnEqualIbgpRoute() {
+    void anotherMembersRouteExcludesAnEqualIbgpRoute() {
         String memberRoute =
                 ORIGIN + NEXT_HOP + encodeAttribute(0x40, 2, encodeSegment(3, 65002) + encodeSegment(2, 7));
-        assertThat(listCopies(memberRoute, memberRoute + REFLECTION)).containsExactlyInAnyOrder("+1", "+2");
+        assertThat(listCopies(memberRoute, memberRoute + REFLECTION)).containsExactly("+1");
         TestRouter frr = establish(open -> open.hasHostname = true);
         frr.receiveMessages();
         assertThat(exchange(frr, encodeRoute(1, memberRoute) + encodeRoute(2, memberRoute + REFLECTION) + LEAK))
