@@ -8,4 +8,4 @@ A model found it while testing a49c5a72 on FRR 10.3; 0.3.0 has it too. All 200 p
 
 **Cost.** Further tables of one network no longer get a thread each; not measured.
 
-**Test:** `BgpSpeakerTest`.
+**Tests:** `BgpSpeakerTest`; `DifferentialTest` (`CONFEDERATION`).

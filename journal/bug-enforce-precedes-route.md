@@ -8,4 +8,4 @@ A model found it while testing a49c5a72 on FRR and BIRD; 0.3.0 has it too. All 2
 
 **Cost.** Such a leak stays in use for up to 2 s after the switch.
 
-**Tests:** `AlternativesTest.theEndOfReportOnlyWaitsForAnotherRoutersRoute` and `aPrefixOverTheLimitStaysCountedAndThenWaitsForAnotherRoutersRoute`.
+**Tests:** `AlternativesTest.theEndOfReportOnlyWaitsForAnotherRoutersRoute` and `aPrefixOverTheLimitStaysCountedAndThenWaitsForAnotherRoutersRoute`; `DifferentialTest` (`CONFEDERATION`).

@@ -6,4 +6,4 @@ A model found it while testing 6701a469 on FRR 8.4.4 and 10.3. Release 0.3.0 has
 
 **Fix.** If all routes have the local preference 0, a usable iBGP route without GRACEFUL_SHUTDOWN excludes the routes with it.
 
-**Cost.** The same holds for an iBGP route whose real local preference is 0, with which the router would have broken the tie by path. **Test:** `AlternativesTest.aRouterInGracefulShutdownGetsAnotherRoutersRoute`.
+**Cost.** The same holds for an iBGP route whose real local preference is 0, with which the router would have broken the tie by path. **Tests:** `AlternativesTest.aRouterInGracefulShutdownGetsAnotherRoutersRoute`; `DifferentialTest` (`GRACEFUL_SHUTDOWN`).

@@ -6,4 +6,4 @@ A model found it while testing 72a28ff1 on real routers. BIRD installed 26,000 o
 
 **Fix.** Strict mode has no limit on unrouted prefixes. A result of `stale_log` or `overloaded` is `NOT_EVALUATED`: it keeps a route that was admitted, and admits no other, except in report-only mode.
 
-**Cost.** Availability: a strict router has no routes from a node that starts without the log, and none for a new path while the node is overloaded. **Test:** `StrictModeTest`.
+**Cost.** Availability: a strict router has no routes from a node that starts without the log, and none for a new path while the node is overloaded. **Tests:** `StrictModeTest`; `SingleRouterTest.birdInStrictModeInstallsNoLeakPastTheLimit`.

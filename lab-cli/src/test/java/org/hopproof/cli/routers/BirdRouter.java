@@ -20,7 +20,8 @@ final class BirdRouter extends BorderRouter {
         String options = "connect delay time 1; connect retry time 1; error wait time 1, 1;"
                 + (spec.hasGracefulRestart() ? " graceful restart on;" : "");
         String kernelOptions = spec.hasGracefulRestart() ? "graceful restart;" : "";
-        StringBuilder config = new StringBuilder(readConfiguration("bird.conf")
+        StringBuilder config = new StringBuilder(setMemberAsn(readConfiguration("bird.conf"))
+                .replace("PORT = 1790", "PORT = " + spec.topology().getNodePort(index))
                 .replace("ROUTER = 127.0.0.1", "ROUTER = " + managementAddress)
                 .replace("NODE = 127.0.0.1", "NODE = " + getNodeAddress(false))
                 .replaceAll("template bgp \\w+ \\{", "$0 " + options)
@@ -37,11 +38,23 @@ final class BirdRouter extends BorderRouter {
         spec.listAddedNeighbors().forEach(neighbor -> appendNeighbor(config, neighbor));
         if (!spec.isPlain()) {
             config.append(spec.hasStandbySession() ? formatStandbySession() : "");
-            namespace.writeFile("bird-hopproof.conf", spec.readConfiguration("bird-hopproof.conf"));
+            namespace.writeFile("bird-hopproof.conf", setMemberAsn(spec.readConfiguration("bird-hopproof.conf")));
             namespace.writeFile("hopproof-tokens.conf", Files.readString(lab.getTokenFile("bird")));
         }
         namespace.writeFile("bird.conf", config.toString());
         startDaemon("");
+    }
+
+    /** In a confederation, puts the sessions with the node and the other routers into the router's member AS. */
+    private String setMemberAsn(String config) {
+        if (spec.topology() != Topology.CONFEDERATION) {
+            return config;
+        }
+        int memberAsn = spec.topology().getSessionAsn(index);
+        return config.replaceAll(
+                        "(internal_neighbor \\{\\s+local|HOPPROOF_ROUTER_PORT) as \\w+;",
+                        "$1 as " + memberAsn + "; confederation 64510;")
+                .replace("HOPPROOF_PORT as HOPPROOF_ASN", "HOPPROOF_PORT as " + memberAsn);
     }
 
     private void startDaemon(String options) throws IOException {
@@ -58,16 +71,31 @@ final class BirdRouter extends BorderRouter {
                             Topology.getLoopbackAddress(version, other),
                             version == 4 ? 32 : 128,
                             Topology.getLinkAddress(version, topology.findNextRouter(index, other), index),
-                            Topology.getIgpCost(other)));
+                            // Unlike the node, BIRD ranks another member's route and an iBGP one by their IGP costs.
+                            index < 2 && topology.isOtherMember(index, other) ? 5 : Topology.getIgpCost(other)));
         }
-        if (topology.hasSession(index, other)) {
+        if (topology.isOtherMember(index, other)) {
+            config.append("""
+                    protocol bgp router%1$d from internal_neighbor {
+                      neighbor %2$s as %3$d; source address %4$s; multihop; confederation member;
+                      ipv4 { %6$s }; ipv6 { next hop address %5$s; %6$s };
+                    }
+                    """.formatted(
+                            other,
+                            Topology.getLoopbackAddress(4, other),
+                            topology.getSessionAsn(other),
+                            Topology.getLoopbackAddress(4, index),
+                            Topology.getLoopbackAddress(6, index),
+                            spec.isPlain() ? "" : "export filter { export_internal_route(true); };"));
+        } else if (topology.hasSession(index, other)) {
             boolean isClient = topology.isClient(index, other);
             config.append(
-                    "protocol bgp router%d from %s { neighbor %s as 64510; source address %s; %s ipv6 { next hop address %s; }; }\n"
+                    "protocol bgp router%d from %s { neighbor %s as %d; source address %s; %s ipv6 { next hop address %s; }; }\n"
                             .formatted(
                                     other,
                                     isClient ? "reflector_client" : "internal_neighbor",
                                     Topology.getLoopbackAddress(4, other),
+                                    topology.getSessionAsn(other),
                                     Topology.getLoopbackAddress(4, index),
                                     isClient && topology.hasSharedClusterId(index)
                                             ? "rr cluster id " + Topology.CLUSTER_ID + ";"

@@ -45,6 +45,9 @@ class DifferentialTest {
     private static final List<String> NODE_FAULT_STEPS =
             List.of("", "", "pause", "", "resume", "kill", "restart", "", "");
 
+    /** How long a rejection waits for another router's valid route. */
+    private static final Duration DEFERRAL_TIMEOUT = Duration.ofSeconds(2);
+
     private static final String SUMMARY_PREFIX = "10.0.0.0/18";
     private static final String RESTART_ROUTER = "restart router";
     private static final String KILL_ROUTER = "kill router";
@@ -91,6 +94,18 @@ class DifferentialTest {
         REFLECTOR_OFF_PATH(Topology.REFLECTOR_OFF_PATH),
         REFLECTOR_WITH_PEER(Topology.REFLECTOR_WITH_PEER),
         SHARED_CLUSTER(Topology.SHARED_CLUSTER),
+
+        /** Before its steps, the mode changes from report-only to enforce while another member has the valid routes. */
+        CONFEDERATION(Topology.CONFEDERATION),
+
+        /** Router 0 has a leak of its node's subnet, whose rejection does not arrive. */
+        NODE_SUBNET_LEAK(Topology.FULL_MESH),
+
+        /** FRR's iBGP session is over IPv6, and has a next hop alias for its IPv4 routes. */
+        INTERNAL_ALIAS(Topology.FULL_MESH),
+
+        /** FRR's router 0 has "bgp graceful-shutdown". */
+        GRACEFUL_SHUTDOWN(Topology.FULL_MESH),
 
         /** One session's route of each prefix has LLGR_STALE. Among several, FRR selects by the order of arrival. */
         STALE_ROUTES(Topology.FULL_MESH),
@@ -145,8 +160,13 @@ class DifferentialTest {
         boolean appliesTo(RouterKind kind) {
             return switch (this) {
                 case UNRESOLVABLE_NEXT_HOP -> kind.isBird();
-                case AS_SET_AGGREGATE, QUEUED_WITHDRAWALS, OFF_LINK_NEXT_HOP, TCP_FORWARDER, RESTART_WITHOUT_PAUSE ->
-                    !kind.isBird();
+                case AS_SET_AGGREGATE,
+                        QUEUED_WITHDRAWALS,
+                        INTERNAL_ALIAS,
+                        GRACEFUL_SHUTDOWN,
+                        OFF_LINK_NEXT_HOP,
+                        TCP_FORWARDER,
+                        RESTART_WITHOUT_PAUSE -> !kind.isBird();
                 default -> true;
             };
         }
@@ -215,6 +235,15 @@ class DifferentialTest {
         if (scenario == Scenario.AS_SET_AGGREGATE) {
             announcements.put("aggregated", AGGREGATED_ROUTE);
         }
+        if (scenario == Scenario.NODE_SUBNET_LEAK) {
+            // The exemption stands for a rejection that loses the race with the leak's installation.
+            String prefix = "192.0.2.0/30";
+            lab.runHopproof("enforcement exempt --prefix " + prefix + " --comment pending --as 64510");
+            Announcement leak =
+                    new Announcement(0, Neighbor.CUSTOMER, prefix, "64502 64501 64500", Announcement.NO_ADVERTISE);
+            leaks.add(leak);
+            announcements.put("leak", leak);
+        }
         if (scenario == Scenario.UNRESOLVABLE_NEXT_HOP) {
             // The unresolvable route has the lower MED. Random changes rarely give such a pair a leak.
             String prefix = "2001:db8:ff::/48";
@@ -229,6 +258,10 @@ class DifferentialTest {
             network.start(lab);
             configureNetwork(network);
         });
+        if (scenario == Scenario.CONFEDERATION) {
+            lab.setMemberListeners(hostNames.get(0), networks.values());
+            checkStartOfEnforcement(kinds, hostNames.get(0));
+        }
         boolean isHealthy = true;
         for (int step = 0; step < scenario.faults.size(); step++) {
             String fault = scenario.faults.get(step);
@@ -281,6 +314,11 @@ class DifferentialTest {
             case SUMMARY_ONLY_AGGREGATE -> addAggregate(router, "summary-only");
             case AS_SET_AGGREGATE -> addAggregate(router, isPlain ? "as-set" : "as-set route-map HOPPROOF-AGGREGATE");
             case QUEUED_WITHDRAWALS -> router.applyCommands("router bgp", "neighbor INTERNAL advertisement-interval 3");
+            case GRACEFUL_SHUTDOWN -> router.applyCommands("router bgp", "bgp graceful-shutdown");
+            case INTERNAL_ALIAS -> {
+                router.useIpv6Session(1);
+                ((FrrRouter) network.routers.get(1)).useIpv6Session(0);
+            }
             case OFF_LINK_NEXT_HOP -> {
                 if (!isPlain) {
                     router.applyCommands("ipv6 route fd00:7908::1/128 fe80::1 " + Neighbor.PEER.getLinkName(0));
@@ -306,6 +344,74 @@ class DifferentialTest {
     private static void addAggregate(FrrRouter router, String options) throws IOException {
         router.applyCommands(
                 "router bgp", "address-family ipv4 unicast", "aggregate-address " + SUMMARY_PREFIX + " " + options);
+    }
+
+    /**
+     * The reference's customers lose no route when leaks go out of use. A rejection waits for another router's valid route
+     * only until a timeout, which a loaded machine can reach, so later withdrawals are not counted.
+     */
+    private void checkStartOfEnforcement(List<RouterKind> kinds, String hostName) throws IOException {
+        List<String> prefixes = IntStream.range(0, 40)
+                .mapToObj(number -> "10.100." + number + ".0/24")
+                .toList();
+        for (String prefix : prefixes) {
+            Announcement leak = new Announcement(0, Neighbor.CUSTOMER, prefix, "64502 64501 64500");
+            leaks.add(leak);
+            announcements.put("leak " + prefix, leak);
+            announcements.put("valid " + prefix, new Announcement(2, Neighbor.PEER, prefix, "64501 64520"));
+        }
+        // A neighbor counts a route with its own ASN as a withdrawal.
+        List<Announcement> markers = createMarkers(scenario.faults.size()).stream()
+                .filter(marker -> marker.neighbor() != Neighbor.LINK_LOCAL_CUSTOMER)
+                .toList();
+        applyChanges(markers, false);
+        for (RouterKind kind : kinds) {
+            networks.get(kind).waitForNodeSessions(false);
+            networks.get(kind).waitForNodeRoutes(0, false, prefixes);
+            waitForEqualStates(kind, markers, Set.of(), "before report-only");
+        }
+        long sessionCount = lab.countEstablishedSessions(hostName);
+        lab.runHopproof("enforcement mode report-only --as 64510");
+        Map<RouterKind, Long> initialCounts = new HashMap<>();
+        for (BorderNetwork network : networks.values()) {
+            Polling.waitUntil("the leaks at every customer", timeout, () -> {
+                Map<String, String> state = network.readState();
+                return prefixes.stream()
+                        .flatMap(prefix -> IntStream.range(0, routerCount)
+                                .mapToObj(index -> prefix + " to " + Neighbor.LINK_LOCAL_CUSTOMER.getLinkName(index)))
+                        .allMatch(key -> state.getOrDefault(key, "").endsWith("64500"));
+            });
+            initialCounts.put(network.kind, countExtraWithdrawals(network.kind));
+        }
+        lab.runHopproof("enforcement mode enforce --as 64510");
+        long deadlineMillis = lab.readModeChangeMillis(hostName) + DEFERRAL_TIMEOUT.toMillis();
+        Map<RouterKind, Long> counts = new HashMap<>(initialCounts);
+        Polling.waitUntil("the timeout of the deferred rejections", timeout, () -> {
+            for (RouterKind kind : kinds) {
+                long count = countExtraWithdrawals(kind);
+                if (System.currentTimeMillis() >= deadlineMillis) {
+                    return true;
+                }
+                counts.put(kind, count);
+            }
+            return false;
+        });
+        for (RouterKind kind : kinds) {
+            networks.get(kind).waitForNodeSessions(false);
+            waitForEqualStates(kind, markers, Set.of(), "after report-only");
+        }
+        // If a hold timer has expired meanwhile, the node may have lacked the valid routes.
+        if (lab.countEstablishedSessions(hostName) == sessionCount) {
+            assertThat(counts)
+                    .as("the withdrawals beyond those of the reference")
+                    .isEqualTo(initialCounts);
+        }
+        announcements.clear();
+    }
+
+    private long countExtraWithdrawals(RouterKind kind) throws IOException {
+        return networks.get(kind).neighbors.countReceivedWithdrawals(Neighbor.LINK_LOCAL_CUSTOMER)
+                - references.get(kind).neighbors.countReceivedWithdrawals(Neighbor.LINK_LOCAL_CUSTOMER);
     }
 
     /** Kills bgpd of router 0 just after it has installed a leak, which is withdrawn before the restart. */

@@ -6,7 +6,9 @@ import static org.hopproof.cli.routers.Neighbor.PEER;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
+import org.hopproof.net.KnownIssue;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.MethodOrderer;
 import org.junit.jupiter.api.Order;
@@ -124,6 +126,36 @@ class FrrRecoveryTest extends BorderNetworkTestBase {
         expectNoRoute(leakedPrefixes);
         waitForExpectedState();
         waitForWarning("HOPPROOF-AGGREGATE", false);
+    }
+
+    /** The aggregate inherits the mark of a route with the next hop "::", and so lacks that of an originated route. */
+    @Test
+    @KnownIssue
+    void recognizesAnAsSetAggregateWithoutItsRouteMapThatCoversALinkLocalRoute() throws IOException {
+        List<String> aggregates = List.of("2001:db8:d000::/40");
+        List<String> validPrefixes = List.of("2001:db8:d001::/48");
+        announce(validPrefixes, 0, Neighbor.LINK_LOCAL_PEER, "64504 64500");
+        expectRoute(validPrefixes, Neighbor.LINK_LOCAL_PEER, "64504 64500");
+        checkRoutes();
+        configureAggregates(aggregates, "as-set");
+        try {
+            List<String> leakedPrefixes = List.of("2001:db8:d002::/48");
+            announce(leakedPrefixes, 0, CUSTOMER, LEAK);
+            sendAnnouncements();
+            // These leaks follow the aggregate and its leak, so a rejection of those would already have arrived.
+            List<String> markers = createPrefixes();
+            announce(markers, 0, CUSTOMER, LEAK);
+            sendAnnouncements();
+            waitForNodeRoutes(markers);
+            expected.put(aggregates.get(0) + " at 1", "internal");
+            expected.put(leakedPrefixes.get(0) + " at 0", CUSTOMER.getLinkName(0));
+            for (BorderNetwork network : networks) {
+                waitForExpectedState(network, Duration.ofSeconds(15));
+            }
+        } finally {
+            configureRouter(
+                    0, "router bgp 64510", "address-family ipv6 unicast", "no aggregate-address " + aggregates.get(0));
+        }
     }
 
     /** With that mark and a forged AGGREGATOR, a leak would get no verdict. */

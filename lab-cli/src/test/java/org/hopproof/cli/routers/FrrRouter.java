@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** A {@link BorderRouter} that runs FRR. It also originates a route. */
 final class FrrRouter extends BorderRouter {
@@ -43,8 +44,71 @@ final class FrrRouter extends BorderRouter {
                  exit-address-family
                 exit
                 """);
-        List<String> pids = startDaemons(namespace, kind, config.toString());
+        List<String> pids = startDaemons(namespace, kind, setMemberAsn(config.toString()));
         bgpPid = pids.get(pids.size() - 1);
+    }
+
+    /** In a confederation, puts the router and its sessions with the node and over iBGP into its member AS. */
+    private String setMemberAsn(String config) {
+        Topology topology = spec.topology();
+        if (topology != Topology.CONFEDERATION) {
+            return config;
+        }
+        // FRR 8 finds no policy on a session between members, even if it has one.
+        String options = """
+                router bgp 64510
+                 bgp confederation identifier 64510
+                 bgp confederation peers %d
+                 no bgp ebgp-requires-policy
+                exit
+                """.formatted(topology.getSessionAsn(index == 2 ? 0 : 2));
+        // FRR applies the identifier only to those interface neighbors that already exist.
+        return (options + config + options)
+                .replaceAll("(router bgp|remote-as) 64510", "$1 " + topology.getSessionAsn(index))
+                .replace("port 1790", "port " + topology.getNodePort(index));
+    }
+
+    private void appendMemberSession(StringBuilder config, int other) {
+        String address = Topology.getLoopbackAddress(4, other);
+        config.append(
+                """
+                route-map FROM-MEMBER permit 10
+                router bgp 64510
+                 neighbor %1$s remote-as %2$d
+                 neighbor %1$s ebgp-multihop
+                 neighbor %1$s update-source %3$s
+                 neighbor %1$s timers connect 1
+                """.formatted(address, spec.topology().getSessionAsn(other), Topology.getLoopbackAddress(4, index)));
+        for (int version : List.of(4, 6)) {
+            config.append("""
+                     address-family ipv%1$d unicast
+                      neighbor %2$s activate
+                      neighbor %2$s next-hop-self
+                      neighbor %2$s route-map FROM-MEMBER in
+                      neighbor %2$s route-map %3$s out
+                     exit-address-family
+                    """.formatted(version, address, spec.isPlain() ? "FROM-MEMBER" : "HOPPROOF-TO-CLIENT"));
+        }
+        config.append("exit\n");
+    }
+
+    /** Moves the iBGP session with router {@code other} to IPv6, so that its IPv4 routes need a next hop alias. */
+    void useIpv6Session(int other) throws IOException {
+        String address = Topology.getLoopbackAddress(6, other);
+        List<String> commands = new ArrayList<>(List.of("route-map FROM-ROUTER permit 10"));
+        if (!spec.isPlain()) {
+            commands.add("set large-community 64510:7909:1007 additive");
+            applyCommands("ipv6 route fd00:7908::7/128 " + Topology.getLinkAddress(6, other, index));
+        }
+        commands.addAll(List.of("exit", "router bgp", "no neighbor " + Topology.getLoopbackAddress(4, other)));
+        Stream.of(
+                        "peer-group INTERNAL",
+                        "update-source " + Topology.getLoopbackAddress(6, index),
+                        "capability extended-nexthop",
+                        "timers connect 1")
+                .forEach(option -> commands.add("neighbor " + address + " " + option));
+        commands.addAll(List.of("address-family ipv4 unicast", "neighbor " + address + " route-map FROM-ROUTER in"));
+        applyCommands(commands.toArray(String[]::new));
     }
 
     private void addInternalNeighbor(StringBuilder config, int other) throws IOException {
@@ -56,7 +120,9 @@ final class FrrRouter extends BorderRouter {
                             Topology.getLinkAddress(version, topology.findNextRouter(index, other), index),
                             Topology.getIgpCost(other)));
         }
-        if (topology.hasSession(index, other)) {
+        if (topology.isOtherMember(index, other)) {
+            appendMemberSession(config, other);
+        } else if (topology.hasSession(index, other)) {
             config.append("""
                     router bgp 64510
                      neighbor %1$s peer-group %2$s

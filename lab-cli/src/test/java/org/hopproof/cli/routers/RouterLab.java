@@ -10,6 +10,8 @@ import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -110,6 +112,25 @@ final class RouterLab implements AutoCloseable {
         }
     }
 
+    /** Returns the wall time at which a host accepted the network's mode, which precedes its effect on any router. */
+    long readModeChangeMillis(String hostName) throws IOException {
+        return Json.MAPPER
+                .readTree(directory
+                        .resolve("lab")
+                        .resolve(hostName)
+                        .resolve("data/settings.json")
+                        .toFile())
+                .requiredAt("/networks/64510/enforcement~1mode/changed_millis")
+                .asLong();
+    }
+
+    /** Returns how many BGP sessions a host has established, including those that have ended. */
+    long countEstablishedSessions(String hostName) throws IOException {
+        return Files.readAllLines(directory.resolve("lab/control").resolve(hostName + ".log")).stream()
+                .filter(line -> line.contains(": established;"))
+                .count();
+    }
+
     void revokeMember(int asn) throws IOException {
         runCommand(namespace, "federation revoke --federation lab/log-0/federation.toml " + asn);
     }
@@ -151,13 +172,38 @@ final class RouterLab implements AutoCloseable {
 
     /** Restarts a standby of AS64510 with a BGP listener on {@link #STANDBY_ADDRESS}, port 1792. */
     void addStandbyListener(String hostName, Consumer<NodeConfig> furtherChange) throws IOException {
+        namespace.runScript("ip address add " + STANDBY_ADDRESS + "/32 dev lo");
+        reconfigureHost(hostName, config -> {
+            config.bgp =
+                    List.of(BgpSettings.of(64510, List.of(new Address(STANDBY_ADDRESS, 1792)), listRouterAddresses()));
+            furtherChange.accept(config);
+        });
+    }
+
+    /** Restarts a host with one BGP listener for each member AS of {@code networks}, which have started. */
+    void setMemberListeners(String hostName, Collection<BorderNetwork> networks) throws IOException {
+        Map<Integer, List<BorderRouter>> routersByAsn = networks.stream()
+                .flatMap(network -> network.routers.stream())
+                .collect(Collectors.groupingBy(router -> router.spec.topology().getSessionAsn(router.index)));
+        List<BgpSettings> tables = new ArrayList<>();
+        routersByAsn.forEach((memberAsn, routers) -> {
+            int port = routers.get(0).spec.topology().getNodePort(routers.get(0).index);
+            tables.add(new BgpSettings(
+                    64510,
+                    List.of(new Address(NODE_ADDRESS, port), new Address(NODE_IPV6_ADDRESS, port)),
+                    routers.stream().map(router -> router.managementAddress).toList(),
+                    null,
+                    (long) memberAsn));
+        });
+        reconfigureHost(hostName, config -> config.bgp = tables);
+    }
+
+    private void reconfigureHost(String hostName, Consumer<NodeConfig> change) throws IOException {
         Path file = directory.resolve("lab").resolve(hostName).resolve("node.toml");
         NodeConfig config = NodeConfig.load(file);
-        config.bgp = List.of(BgpSettings.of(64510, List.of(new Address(STANDBY_ADDRESS, 1792)), listRouterAddresses()));
-        furtherChange.accept(config);
+        change.accept(config);
         Files.delete(file);
         config.save(file);
-        namespace.runScript("ip address add " + STANDBY_ADDRESS + "/32 dev lo");
         runHopproof("lab restart " + hostName);
     }
 

@@ -189,6 +189,22 @@ class SingleRouterTest {
         waitForRoutes("10.2.1.0/24 via 198.51.100.1");
     }
 
+    @ParameterizedTest
+    @MethodSource("listBirdKinds")
+    void birdInStrictModeInstallsNoLeakPastTheLimit(RouterKind kind) throws IOException {
+        lab.runHopproof("enforcement limit 0 --as 64510");
+        try {
+            announceRoutes(9);
+            startBird(kind, "bird-strict.conf");
+            // The node has returned each of the three routes, either as an import or as one that the filter rejects.
+            lab.namespace.waitForOutput(
+                    "birdc -s router.ctl show protocols all hopproof_verdicts", "Import updates: +([3-9]|\\d\\d)");
+            waitForRoutes("10.9.1.0/24 via 198.51.100.1");
+        } finally {
+            lab.runHopproof("enforcement limit 25000 --as 64510");
+        }
+    }
+
     /** Returns the events of {@link #announceRoutes}, once there are three. */
     private static List<JsonNode> waitForLeaks(int number) throws IOException {
         List<JsonNode> leaks = new ArrayList<>();

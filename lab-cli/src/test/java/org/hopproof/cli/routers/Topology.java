@@ -21,7 +21,10 @@ enum Topology {
     SHARED_CLUSTER(3, List.of("01", "02", "12"), List.of("01", "02", "12"), List.of(0, 1)),
 
     /** Router 0 is the reflector of router 2, and has a plain session with router 1. */
-    REFLECTOR_WITH_PEER(3, List.of("01", "02"), List.of("01", "02"), List.of(0, 1));
+    REFLECTOR_WITH_PEER(3, List.of("01", "02"), List.of("01", "02"), List.of(0, 1)),
+
+    /** Routers 0 and 1 form one member AS of a confederation, and router 2 another. */
+    CONFEDERATION(3, List.of("01", "02", "12"), List.of("01", "02", "12"), List.of());
 
     static final String CLUSTER_ID = "203.0.113.200";
 
@@ -53,6 +56,23 @@ enum Topology {
 
     boolean isClient(int reflector, int other) {
         return reflectors.contains(reflector) && !reflectors.contains(other);
+    }
+
+    /** Returns the ASN that the router has in its sessions with its node and the other routers. */
+    int getSessionAsn(int routerIndex) {
+        if (this != CONFEDERATION) {
+            return 64510;
+        }
+        return routerIndex == 2 ? 65002 : 65001;
+    }
+
+    boolean isOtherMember(int first, int second) {
+        return getSessionAsn(first) != getSessionAsn(second);
+    }
+
+    /** Each member AS has a listener of its own. */
+    int getNodePort(int routerIndex) {
+        return isOtherMember(0, routerIndex) ? 1794 : 1790;
     }
 
     boolean hasSharedClusterId(int routerIndex) {
