@@ -49,6 +49,8 @@ final class Limiter {
     /** The snapshots that other hosts have sent to a new host, until it has one from each. */
     private Map<Fingerprint, List<LedgerEntry>> partnerSnapshots = Map.of();
 
+    private PartnerShares partnerShares = PartnerShares.UNKNOWN;
+
     /** The most hosts among which this process has seen the limits divided. */
     private int maxHostCount;
 
@@ -190,13 +192,17 @@ final class Limiter {
                         .toArray();
     }
 
-    /** A querier's limit is divided too, or one querier could spend a host's whole share and so close it for all others. */
     private int getChargeLimit(int bucket) {
         return bucket == ALL_QUERIERS
                 ? account.share.divideLimit(settings.computeChargeLimit())
-                : Math.max(
-                        BudgetSettings.MIN_CHARGE_LIMIT,
-                        -Math.floorDiv(-settings.computeQuerierChargeLimit(), account.share.hostCount()));
+                : getQuerierChargeLimit();
+    }
+
+    /** A querier's limit is divided too, or one querier could spend a host's whole share and so close it for all others. */
+    private int getQuerierChargeLimit() {
+        return Math.max(
+                BudgetSettings.MIN_CHARGE_LIMIT,
+                -Math.floorDiv(-settings.computeQuerierChargeLimit(), account.share.hostCount()));
     }
 
     /** A bucket holds a fraction of the window, so a change of the limit, or a smaller share, keeps the spent fraction. */
@@ -239,12 +245,16 @@ final class Limiter {
         isAtPendingLimit = pendingSubjects.size() >= Math.max(1, getChargeLimit(ALL_QUERIERS) / PENDING_SHARE_DIVISOR);
     }
 
-    /** One route can spend such a share, so its host then sends the queriers to one with a larger share. */
+    /**
+     * One querier can spend such a share, so its host then sends the other queriers on, while another share has charges.
+     * A share that one route can spend always sends them to a larger one, whose host knows which refusal is right.
+     */
     private boolean isSmallShareSpent() {
-        return getChargeLimit(ALL_QUERIERS) < BudgetSettings.MIN_CHARGE_LIMIT
-                && -Math.floorDiv(-settings.computeChargeLimit(), account.share.hostCount())
-                        >= BudgetSettings.MIN_CHARGE_LIMIT
-                && isBucketEmpty(ALL_QUERIERS);
+        int limit = getChargeLimit(ALL_QUERIERS);
+        PartnerShares known = limit < BudgetSettings.MIN_CHARGE_LIMIT ? PartnerShares.UNKNOWN : partnerShares;
+        return limit <= getQuerierChargeLimit()
+                && isBucketEmpty(ALL_QUERIERS)
+                && known.hasOpenShare(account.share, settings.computeChargeLimit(), ledger.getTimeMillis());
     }
 
     /** Brings the limits up to the ledger's clock. */
@@ -362,7 +372,7 @@ final class Limiter {
 
     /**
      * Adopts the free subjects of another ledger's snapshot of this account, with their queriers for the report, and the
-     * public subjects that no reset has ended.
+     * public subjects that no reset has ended. It also notes what that ledger has spent.
      */
     synchronized void mergeFreeSubjects(List<LedgerEntry> snapshot) {
         int previousFreeCount = account.freeSubjects.getSize();
@@ -387,6 +397,8 @@ final class Limiter {
         if (account.freeSubjects.getSize() > previousFreeCount) {
             publishFreeSubjects();
         }
+        partnerShares = partnerShares.withSnapshot(snapshot);
+        refreshBuckets();
     }
 
     /** Replaces a lost account with a current snapshot of it, unless that is lost too. */

@@ -15,7 +15,6 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.hopproof.core.BadInputException;
-import org.hopproof.net.KnownIssue;
 import org.hopproof.transport.Refusal;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -136,7 +135,28 @@ class SharedBudgetTest extends BudgetTestBase {
         assertThat(fixture.sendQuestion(QUERIER, PROVIDER).isAnswered()).isTrue();
 
         fixture.spendBudget();
+        standby.budget.setShare(1, 3);
+        standby.spendBudget();
+        fixture.group.mergeFreeSubjects(exportLedger(standby)).join();
         assertThat(fixture.sendQuestion(QUERIER, PROVIDER).refusal()).isEqualTo(Refusal.BUDGET_EXCEEDED);
+    }
+
+    @Test
+    void spentShareOfThreeHostsSendsQueriersOnOnlyWhileAnotherHasCharges() {
+        fixture.budget.setShare(0, 3);
+        standby.budget.setShare(1, 3);
+        assertThat(fixture.spendBudget()).isEqualTo(3);
+        fixture.group.mergeFreeSubjects(exportLedger(standby)).join();
+        assertThat(fixture.sendQuestion(QUERIER, PROVIDER).refusal()).isEqualTo(Refusal.UNAVAILABLE);
+        assertThat(fixture.sendQuestion(QUERIER, CHARGEABLE[0]).refusal()).isEqualTo(Refusal.UNAVAILABLE);
+
+        standby.spendBudget();
+        fixture.group.mergeFreeSubjects(exportLedger(standby)).join();
+        assertThat(fixture.sendQuestion(QUERIER, PROVIDER).refusal()).isEqualTo(Refusal.BUDGET_EXCEEDED);
+
+        standby.budget.reset().join();
+        fixture.group.mergeFreeSubjects(exportLedger(standby)).join();
+        assertThat(fixture.sendQuestion(QUERIER, PROVIDER).refusal()).isEqualTo(Refusal.UNAVAILABLE);
     }
 
     @Test
@@ -145,7 +165,6 @@ class SharedBudgetTest extends BudgetTestBase {
     }
 
     @Test
-    @KnownIssue // A querier's 3 charges, one more than a route can cost, are that host's whole share.
     void oneQuerierDoesNotCloseTheFirstOfThreeHosts() {
         assertOneQuerierLeavesOthersAnAnswer(3);
     }

@@ -1,0 +1,49 @@
+package org.hopproof.prover.budget;
+
+import static org.hopproof.prover.budget.Account.ALL_QUERIERS;
+import static org.hopproof.prover.budget.Account.WINDOW_MILLIS;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.hopproof.prover.budget.LedgerEntry.EntryType;
+
+/**
+ * What the other hosts of a network have spent of their charges, by their last snapshots. It selects the kind of a refusal,
+ * and never admits a question. Immutable.
+ *
+ * @param refillEndMillis by share, without forfeited parts, the ledger time at which that share is full again
+ */
+record PartnerShares(Map<Share, Long> refillEndMillis) {
+    static final PartnerShares UNKNOWN = new PartnerShares(Map.of());
+
+    PartnerShares withSnapshot(List<LedgerEntry> snapshot) {
+        long endMillis = snapshot.stream()
+                .filter(entry -> entry.type() == EntryType.BUCKET && entry.querier() == ALL_QUERIERS)
+                .mapToLong(LedgerEntry::timeMillis)
+                .reduce(0, Math::max);
+        Map<Share, Long> changed = new HashMap<>(refillEndMillis);
+        snapshot.stream()
+                .filter(entry -> entry.type() == EntryType.RESET)
+                .forEach(entry -> changed.put(Share.fromEntry(entry).withForfeitedParts(0), endMillis));
+        return new PartnerShares(Map.copyOf(changed));
+    }
+
+    /**
+     * Returns whether another host than that of {@code ownShare} has at least {@link BudgetSettings#MIN_CHARGE_LIMIT} of
+     * {@code chargeLimit}, and is not known to have spent them all.
+     */
+    boolean hasOpenShare(Share ownShare, int chargeLimit, long nowMillis) {
+        for (int slot = 0; slot < ownShare.hostCount(); slot++) {
+            Share share = new Share(slot, ownShare.hostCount(), 0);
+            int limit = share.divideLimit(chargeLimit);
+            if (slot != ownShare.hostSlot()
+                    && limit >= BudgetSettings.MIN_CHARGE_LIMIT
+                    && refillEndMillis.getOrDefault(share, nowMillis) - nowMillis
+                            <= (limit - 1) * (WINDOW_MILLIS / limit)) {
+                return true;
+            }
+        }
+        return false;
+    }
+}
