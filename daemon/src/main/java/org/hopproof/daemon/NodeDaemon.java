@@ -158,7 +158,6 @@ public final class NodeDaemon implements Closeable {
         Path dataDirectory = config.resolvePath(config.dataDirectory);
         Federation federation = Federation.load(config.resolvePath(config.federationFile));
         Path identityFile = dataDirectory.resolve(NodeConfig.IDENTITY_FILE_NAME);
-        boolean isRejoining = !Files.exists(dataDirectory.resolve(NodeStore.FILE_NAME));
         RejoinFile.restoreIfEmpty(
                 config.resolvePath(RejoinFile.FILE_NAME),
                 dataDirectory,
@@ -170,9 +169,6 @@ public final class NodeDaemon implements Closeable {
         Map<Integer, NetworkKeys> keys;
         try (NodeStore store = NodeStore.open(dataDirectory)) {
             keys = store.loadNetworks().stream().collect(Collectors.toMap(StoredNetwork::asn, StoredNetwork::keys));
-        }
-        if (isRejoining) {
-            new SharedSettings(dataDirectory, environment.clock()).markLost(keys.keySet());
         }
         if (!Files.exists(identityFile)) {
             throw new BadInputException(identityFile + " does not exist; restore the host key from a backup");

@@ -14,12 +14,14 @@ import org.hopproof.log.client.LogClient;
 import org.hopproof.log.directory.Binary;
 import org.hopproof.log.directory.HostRecord;
 import org.hopproof.net.Address;
+import org.hopproof.net.Clock;
 import org.hopproof.net.DurableFiles;
 import org.hopproof.net.Fingerprint;
 import org.hopproof.net.Identity;
 import org.hopproof.net.Json;
 import org.hopproof.net.Transport;
 import org.hopproof.prover.store.NodeStore;
+import org.hopproof.prover.store.StoredNetwork;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -87,11 +89,13 @@ public record RejoinFile(int version, String hostKey, HostRecord host, List<Host
         RejoinFile rejoin = load(file);
         rejoin.restoreHostKey(hostKeyFile);
         try (Transport transport = new Transport("rejoin", 1, interceptor)) {
-            NodeStore.create(
-                    dataDirectory,
-                    new RejoinFetcher(rejoin, transport, Identity.load(hostKeyFile))
-                            .fetchNetworks(
-                                    Objects.requireNonNullElse(listenAddress, rejoin.host.address()), logConnector));
+            List<StoredNetwork> networks = new RejoinFetcher(rejoin, transport, Identity.load(hostKeyFile))
+                    .fetchNetworks(Objects.requireNonNullElse(listenAddress, rejoin.host.address()), logConnector);
+            // First, because a start that finds the store does not know that it came from a rejoin.
+            DurableFiles.createSecretDirectory(dataDirectory);
+            new SharedSettings(dataDirectory, Clock.SYSTEM)
+                    .markLost(networks.stream().map(StoredNetwork::asn).toList());
+            NodeStore.create(dataDirectory, networks);
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
             throw new InterruptedIOException("interrupted while fetching the networks");
