@@ -131,6 +131,31 @@ class MoveFileTest extends StandbyTestBase {
     }
 
     @Test
+    void failedSecondFetchKeepsAModeThatTheOperatorHasSet() throws Exception {
+        TestHost moved = prepareMove();
+        LegacyHost legacyHost = new LegacyHost(first.getProver(1).getNetwork());
+        first.stop();
+        second.stop();
+        new SharedSettings(moved.dataDirectory, Clock.SYSTEM).markLost(List.of(1));
+        configureReplication(moved);
+        SharedSettings settings = moved.replication.sharedSettings();
+        settings.confirmValues(1, Set.of("mode"), values -> values.put("mode", "enforce"));
+        try (Transport transport = new Transport("legacy", 1, Transport.Interceptor.NONE)) {
+            RpcServer.listen(
+                    transport,
+                    transport.getNextEventLoop(),
+                    getRecord(first).address(),
+                    first.replication.identity(),
+                    client -> legacyHost);
+
+            MoveFile.fetchFinalSettings(
+                    second.replication.identity(), List.of(legacyHost.network), Transport.Interceptor.NONE, settings);
+        }
+
+        assertThat(settings.isLost(1)).isFalse();
+    }
+
+    @Test
     void getsTheSettingsOfAHostThatWasDownAtTheStart() throws IOException {
         TestHost moved = prepareMove();
         second.stop();

@@ -78,7 +78,7 @@ public final class MoveFile {
     }
 
     /** Merges the enforcement settings of the hosts that the move of {@code networks} has stopped. It blocks. */
-    static void fetchFinalSettings(
+    public static void fetchFinalSettings(
             Identity identity, List<StoredNetwork> networks, Transport.Interceptor interceptor, SharedSettings settings)
             throws IOException, InterruptedException {
         callPartners(
@@ -116,9 +116,7 @@ public final class MoveFile {
             }
         }
         // Last, because the settings of any one host end the loss.
-        if (!lostAsns.isEmpty()) {
-            settings.markLost(lostAsns);
-        }
+        settings.markLostUnlessAccepted(lostAsns);
     }
 
     static List<StoredNetwork> readNetworks(RpcClient client) throws ExecutionException, InterruptedException {

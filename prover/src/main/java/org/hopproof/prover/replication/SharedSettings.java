@@ -119,6 +119,9 @@ public final class SharedSettings {
     /** The networks that may lack a change of which the log shows nothing. */
     private volatile Set<Integer> lostAsns = Set.of();
 
+    /** The networks whose lost values the operator has accepted since this process started. */
+    private final Set<Integer> acceptedAsns = new HashSet<>();
+
     private volatile long generation;
     private long observedMillis;
 
@@ -364,6 +367,15 @@ public final class SharedSettings {
         saveState(Map.of(), generation, lostAsns);
     }
 
+    /** Like {@link #markLost}, but does not repeat a loss that the operator has accepted in {@link #confirmValues}. */
+    synchronized void markLostUnlessAccepted(Set<Integer> asns) throws IOException {
+        List<Integer> unacceptedAsns =
+                asns.stream().filter(asn -> !acceptedAsns.contains(asn)).toList();
+        if (!unacceptedAsns.isEmpty()) {
+            markLost(unacceptedAsns);
+        }
+    }
+
     /**
      * Lets {@code editor} change a copy of the values, and saves the difference. {@code assignedKeys} count as changed
      * even if their values do not, so that they overrule an earlier change that has not arrived from another host.
@@ -387,6 +399,7 @@ public final class SharedSettings {
         findUnmetRequirements(asn, getSnapshot(asn))
                 .forEach((host, required) -> changes.putAll(Generations.createMarker(host, required)));
         mergeEntries(Map.of(Asn.toLong(asn), changes), Set.of(asn), true);
+        acceptedAsns.add(asn);
     }
 
     private Map<String, Entry> computeChanges(int asn, Set<String> assignedKeys, Consumer<Map<String, String>> editor) {
