@@ -34,13 +34,15 @@ import org.hopproof.core.BadInputException;
 /** The shared mappers. Records map to snake_case fields; configuration files are TOML. */
 public final class Json {
     public static final ObjectMapper MAPPER = JsonMapper.builder()
-            .withCoercionConfigDefaults(Json::refuseEmptyString)
+            .withCoercionConfigDefaults(Json::configureCoercion)
+            .disable(MapperFeature.ALLOW_COERCION_OF_SCALARS)
             .disable(DeserializationFeature.ACCEPT_FLOAT_AS_INT)
             .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
             .build();
 
     public static final ObjectMapper TOML = TomlMapper.builder()
-            .withCoercionConfigDefaults(Json::refuseEmptyString)
+            .withCoercionConfigDefaults(Json::configureCoercion)
+            .disable(MapperFeature.ALLOW_COERCION_OF_SCALARS)
             .disable(DeserializationFeature.ACCEPT_FLOAT_AS_INT)
             .enable(MapperFeature.ACCEPT_CASE_INSENSITIVE_ENUMS)
             .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
@@ -59,9 +61,14 @@ public final class Json {
 
     private Json() {}
 
-    /** Jackson would read an empty string as null, which selects the setting's default. */
-    private static void refuseEmptyString(MutableCoercionConfig config) {
-        config.setCoercion(CoercionInputShape.EmptyString, CoercionAction.Fail).setAcceptBlankAsEmpty(true);
+    /**
+     * Jackson would read an empty string as null, which selects the setting's default. With ALLOW_COERCION_OF_SCALARS it
+     * would do so for "null" too, and read any integer as a boolean. Quoted numbers and booleans stay valid.
+     */
+    private static void configureCoercion(MutableCoercionConfig config) {
+        config.setCoercion(CoercionInputShape.EmptyString, CoercionAction.Fail)
+                .setCoercion(CoercionInputShape.String, CoercionAction.TryConvert)
+                .setAcceptBlankAsEmpty(true);
     }
 
     /** Reads {@code file} with {@code mapper}; a syntax or mapping error becomes a {@link BadInputException}. */
@@ -116,6 +123,10 @@ public final class Json {
                 && mismatch.getTargetType() != null
                 && INTEGER_TYPES.contains(mismatch.getTargetType())) {
             return "expected an integer, without a decimal point, separator or unit";
+        }
+        if (error instanceof MismatchedInputException mismatch
+                && (mismatch.getTargetType() == boolean.class || mismatch.getTargetType() == Boolean.class)) {
+            return "expected true or false";
         }
         String message = String.valueOf(error.getOriginalMessage());
         if (message.startsWith("Cannot coerce empty String")) {
