@@ -5,6 +5,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.stream.Stream;
 import org.hopproof.core.BadInputException;
 import org.hopproof.core.path.Asn;
 import org.hopproof.core.policy.Policy;
@@ -13,6 +14,7 @@ import org.hopproof.formats.input.PolicyReader;
 import org.hopproof.log.directory.Federation;
 import org.hopproof.net.DurableFiles;
 import org.hopproof.net.Identity;
+import org.hopproof.prover.replication.RejoinFile;
 import org.hopproof.prover.store.Access;
 import org.hopproof.prover.store.NodeStore;
 import org.hopproof.prover.store.Provisioning;
@@ -108,6 +110,19 @@ public final class InitCommand implements Callable<Integer> {
     }
 
     private void checkDirectory(NodeConfig config) throws IOException {
+        NodeFiles files = new NodeFiles(config);
+        // A node that has ever started has a ledger.
+        if (Files.exists(directory.resolve(NodeFiles.CONFIG_NAME))
+                && Stream.of(
+                                Path.of(NodeFiles.ADMISSION_NAME),
+                                Path.of(RejoinFile.FILE_NAME),
+                                files.getLedgerDirectory())
+                        .noneMatch(name -> Files.exists(directory.resolve(name)))) {
+            throw new BadInputException(directory.resolve(NodeFiles.CONFIG_NAME) + " already exists, without "
+                    + NodeFiles.ADMISSION_NAME
+                    + "; if an interrupted 'init' left it, delete the files that it created in "
+                    + directory + " and repeat the command; otherwise choose another --directory");
+        }
         NodeFiles.checkUnused(directory, config);
         Path copy = directory.resolve(config.federationFile);
         if (Files.exists(copy) && Files.mismatch(copy, federationFile) >= 0) {

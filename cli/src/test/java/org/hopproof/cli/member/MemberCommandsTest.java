@@ -66,6 +66,16 @@ class MemberCommandsTest extends MemberTestBase {
     }
 
     @Test
+    void initNamesTheRemedyForAnInterruptedInit() throws IOException {
+        Files.delete(nodeDirectory.resolve("admission.json"));
+        Files.delete(nodeDirectory.resolve("operator.toml"));
+
+        assertThatThrownBy(() -> runInit("--as", "1", "--directory", nodeDirectory))
+                .hasMessageContaining("interrupted 'init'");
+        assertThat(nodeDirectory.resolve("data/node.db")).exists();
+    }
+
+    @Test
     void restoresABackupOfARunningNodeWithItsEpochAndHostKey() throws IOException {
         startNode(nodeDirectory).setPolicy(POLICY).join();
         saveBackup();
