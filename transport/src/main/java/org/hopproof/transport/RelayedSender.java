@@ -423,6 +423,10 @@ final class RelayedSender implements QuestionSender {
         if (elapsedMillis + NEAR_MILLIS < peer.getRelayRoundTrip().getMillis()) {
             peer.getRelayRoundTrip().requestSample();
         }
+        addDelaySample(destination, delayMillis, nowMillis);
+    }
+
+    void addDelaySample(Destination destination, int delayMillis, int nowMillis) {
         queueDelay.addSample(destination.hostIndex, delayMillis, nowMillis);
         destination.lateness.addSample(delayMillis, nowMillis);
         if (!destination.lateness.isPersistent(nowMillis)) {
@@ -559,9 +563,10 @@ final class RelayedSender implements QuestionSender {
         destination.waitMillis += elapsedMillis;
         destination.silenceMillis += destination.isReplyDue ? elapsedMillis : 0;
         int roundTripMillis = destination.peer.getRoundTripMillis();
-        int expectedMillis = roundTripMillis
-                + roundTripMillis / 4
-                + Math.max(loop.links.getBatchingMillis(), 2 * queueDelay.getMillis());
+        // The delay of late hosts must not postpone the retries and the failover of the others.
+        QueueDelayEstimator delay = destination.lateness.isPersistent(nowMillis) ? queueDelay : admissionDelay;
+        int expectedMillis =
+                roundTripMillis + roundTripMillis / 4 + Math.max(loop.links.getBatchingMillis(), 2 * delay.getMillis());
         int retryMillis = RETRY_MILLIS + expectedMillis;
         if (destination.silenceMillis > SILENCE_TIMEOUT_MILLIS + 2 * expectedMillis) {
             destination.peer.degradeHealth(Health.DOWN);

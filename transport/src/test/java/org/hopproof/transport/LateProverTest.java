@@ -99,6 +99,34 @@ class LateProverTest {
         }
     }
 
+    @Test
+    void lateHostDoesNotDelayTheRetriesOfOthers() throws Exception {
+        try (TransportFixture fixture = new TransportFixture(1)) {
+            TestHost querier = fixture.startHost(QUERIER, 0);
+            List<TestHost> hosts = List.of(fixture.startHost(2, 0), fixture.startHost(3, 0));
+            hosts.forEach(host -> querier.warmUp(host.asn));
+            CompletableFuture<List<Integer>> retryCounts = new CompletableFuture<>();
+
+            querier.endpoint.executeOnFirstLoop(loop -> {
+                RelayedSender sender = new RelayedSender(loop, querier.endpoint.peers);
+                Directory directory = querier.endpoint.peers.getDirectory();
+                List<Destination> destinations = hosts.stream()
+                        .map(host -> sender.getDestination(querier.endpoint.peers.findPeer(host.getHostIndex())))
+                        .toList();
+                int nowMillis = loop.getPassMillis();
+                sender.addDelaySample(destinations.get(0), 10_000, nowMillis - 1_000);
+                IntStream.range(0, 1_000).forEach(i -> sender.addDelaySample(destinations.get(0), 10_000, nowMillis));
+                hosts.forEach(host -> sender.sendQuestion(directory, directory.findIndex(host.asn), new Question(), 0));
+                sender.checkTimeouts(5_000, nowMillis);
+                retryCounts.complete(destinations.stream()
+                        .map(destination -> destination.retryCount)
+                        .toList());
+            });
+
+            assertThat(retryCounts.get(60, TimeUnit.SECONDS)).containsExactly(0, 1);
+        }
+    }
+
     /** Marks {@code lateHosts} as late, and asks each one's prover in turn. One task does it all, so no reply intervenes. */
     private static List<Integer> countAcceptedQuestions(TestHost querier, List<TestHost> lateHosts) {
         CompletableFuture<List<Integer>> counts = new CompletableFuture<>();
