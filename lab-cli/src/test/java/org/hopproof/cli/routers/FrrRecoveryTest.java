@@ -128,6 +128,31 @@ class FrrRecoveryTest extends BorderNetworkTestBase {
         waitForWarning("HOPPROOF-AGGREGATE", false);
     }
 
+    @Test
+    void recognizesAnAsSetAggregateWithoutItsRouteMapThatCoversAnotherRoutersAggregate() throws IOException {
+        String innerAggregate = "10.202.0.0/20";
+        List<String> aggregates = List.of("10.202.0.0/16");
+        configureRouter(
+                1,
+                "router bgp 64510",
+                "address-family ipv4 unicast",
+                "aggregate-address " + innerAggregate + " as-set route-map HOPPROOF-AGGREGATE");
+        announce(List.of("10.202.1.0/24"), 1, PEER, "64501 64500");
+        expected.put(innerAggregate + " at 0", "internal");
+        checkRoutes();
+        configureAggregates(aggregates, "as-set");
+        try {
+            List<String> leakedPrefixes = List.of("10.202.200.0/24");
+            announce(leakedPrefixes, 0, CUSTOMER, LEAK);
+            sendAnnouncements();
+            waitForActions(leakedPrefixes, 0, "would_reject");
+            expected.put(aggregates.get(0) + " at 1", "internal");
+            waitForExpectedState();
+        } finally {
+            configureAggregates(aggregates, "as-set route-map HOPPROOF-AGGREGATE");
+        }
+    }
+
     /** The aggregate inherits the mark of a route with the next hop "::", and so lacks that of an originated route. */
     @Test
     @KnownIssue

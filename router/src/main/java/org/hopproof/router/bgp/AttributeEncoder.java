@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 final class AttributeEncoder {
     private static final int DEFAULT_LOCAL_PREF = 100;
     private static final int NO_ADVERTISE = 0xFFFFFF02;
+    private static final int LOCAL_AS = 0xFFFFFF03;
     private static final int GRACEFUL_SHUTDOWN = 0xFFFF0000;
     private static final int LLGR_STALE = 0xFFFF0006;
 
@@ -80,11 +81,21 @@ final class AttributeEncoder {
                         && attributes.getValue(AttributeType.AGGREGATOR, value).readInt() == asn);
     }
 
-    /** Returns whether an own aggregate is this router's, has "as-set", and lacks the route map HOPPROOF-AGGREGATE. */
-    boolean inheritsCommunities(PathAttributes attributes, Update aggregate) {
+    /** Returns whether an own aggregate that is not reflected has "as-set" and lacks the route map HOPPROOF-AGGREGATE. */
+    boolean lacksAggregateMap(PathAttributes attributes, Update aggregate) {
         return !isReflected(attributes)
                 && !attributes.contains(AttributeType.ATOMIC_AGGREGATE)
                 && !RouterCommunities.hasProperty(aggregate, asn, RouterCommunities.AGGREGATE_PROPERTY);
+    }
+
+    /**
+     * Returns whether another route map seems to replace both kinds of an aggregate's communities: it has standard ones,
+     * and none that import or a rejection adds.
+     */
+    boolean hasReplacedCommunities(PathAttributes attributes, Update aggregate) {
+        return attributes.contains(AttributeType.COMMUNITIES)
+                && !containsValue(attributes, AttributeType.COMMUNITIES, LOCAL_AS)
+                && !RouterCommunities.hasInheritedCommunity(aggregate, asn);
     }
 
     /** Returns 0 for a route that the router did not learn over iBGP. */

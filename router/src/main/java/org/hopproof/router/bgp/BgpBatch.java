@@ -20,12 +20,13 @@ final class BgpBatch extends MessageBatch {
     /** What decoding depends on. It is fixed once a session that sends candidate routes is established. */
     record SessionState(CandidateRoutes candidates, UpdateEncoding encoding, int maxMessageLength) {}
 
-    /** The kinds of rows. The detail of the three announcements is their position in {@link #attributes}. */
+    /** The kinds of rows. The detail of an announcement is its position in {@link #attributes}. */
     private static final int WITHDRAWAL = 0;
 
     private static final int EXTERNAL_ROUTE = 1;
     private static final int INTERNAL_ROUTE = 2;
     private static final int INHERITING_AGGREGATE = 4;
+    private static final int REPLACING_AGGREGATE = 5;
 
     /** Its detail is the hash of the rejected path. */
     private static final int RELAYED_REJECTION = 3;
@@ -125,13 +126,9 @@ final class BgpBatch extends MessageBatch {
     }
 
     private void addAnnouncements(Update route, boolean hasImportToken, AttributeEncoder storedFormEncoder) {
-        int kind = route.pathLength > 0 ? EXTERNAL_ROUTE : INTERNAL_ROUTE;
-        if (storedFormEncoder.isOwnAggregate(parser.getAttributes(), route)) {
-            kind = storedFormEncoder.inheritsCommunities(parser.getAttributes(), route)
-                    ? INHERITING_AGGREGATE
-                    : INTERNAL_ROUTE;
-        }
-        boolean isExternal = kind == EXTERNAL_ROUTE;
+        boolean isAggregate = storedFormEncoder.isOwnAggregate(parser.getAttributes(), route);
+        boolean isExternal = route.pathLength > 0 && !isAggregate;
+        int kind = isExternal ? EXTERNAL_ROUTE : INTERNAL_ROUTE;
         boolean lacksImportToken = !hasImportToken
                 && isExternal
                 && route.role != Role.ROUTE_SERVER
@@ -150,8 +147,30 @@ final class BgpBatch extends MessageBatch {
                         ? attributes.finishEntry(routes.addContent(route), communityOffset, endOffset, clusterId)
                         : attributes.finishEntry(0, endOffset, endOffset, clusterId);
             }
-            routes.addRow(route, parser.getPathId(), kind, position);
+            routes.addRow(
+                    route,
+                    parser.getPathId(),
+                    isAggregate ? classifyAggregate(route, storedFormEncoder) : kind,
+                    position);
         }
+    }
+
+    /** Returns the kind of row for the current announcement, which is an aggregate of the network. */
+    private int classifyAggregate(Update aggregate, AttributeEncoder storedFormEncoder) {
+        // A router's own aggregate also has the confederation segments of the routes inside it, but no next hop.
+        boolean isFromOtherMember = parser.hasConfederationSegment() && !NextHops.isUnspecified(copyNextHop());
+        if (isFromOtherMember || !storedFormEncoder.lacksAggregateMap(parser.getAttributes(), aggregate)) {
+            return INTERNAL_ROUTE;
+        }
+        return storedFormEncoder.hasReplacedCommunities(parser.getAttributes(), aggregate)
+                ? REPLACING_AGGREGATE
+                : INHERITING_AGGREGATE;
+    }
+
+    private byte[] copyNextHop() {
+        ByteWriter output = new ByteWriter();
+        parser.getNextHop(nextHop).readRemaining(output);
+        return output.copyBytes();
     }
 
     @Override
@@ -181,10 +200,10 @@ final class BgpBatch extends MessageBatch {
                 case RELAYED_REJECTION -> candidates.addRelayedRejection(routes, row, detail);
                 default -> {
                     int attributeId = attributes.addReference(detail, candidates.attributeTable);
-                    int index =
-                            candidates.announceRoute(routes, row, attributeId, routes.getKind(row) == EXTERNAL_ROUTE);
-                    if (routes.getKind(row) == INHERITING_AGGREGATE) {
-                        candidates.inheritingAggregates.addRoute(index);
+                    int kind = routes.getKind(row);
+                    int index = candidates.announceRoute(routes, row, attributeId, kind == EXTERNAL_ROUTE);
+                    if (kind == INHERITING_AGGREGATE || kind == REPLACING_AGGREGATE) {
+                        candidates.inheritingAggregates.addRoute(index, kind == REPLACING_AGGREGATE);
                     }
                     candidates.recordClusterId(attributes.getClusterId(detail));
                 }

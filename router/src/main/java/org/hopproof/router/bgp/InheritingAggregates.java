@@ -1,6 +1,7 @@
 package org.hopproof.router.bgp;
 
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import java.util.HashSet;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.hopproof.core.path.Update;
@@ -11,11 +12,15 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The "as-set" aggregates of one FRR router that lack the route map HOPPROOF-AGGREGATE. Each would inherit the community
- * that keeps a rejection inside it from being announced, so the prefixes inside are left alone. Not thread-safe.
+ * that keeps a rejection inside it from being announced, so the prefixes inside are left alone.
+ *
+ * <p>An aggregate whose communities seem to be replaced counts only if its prefix has inherited any in this session: the
+ * withdrawal of a rejection also withdraws that evidence. Not thread-safe.
  */
 final class InheritingAggregates {
     private final PrefixIndex prefixes;
     private final IntOpenHashSet indices = new IntOpenHashSet();
+    private final Set<PrefixKey> inheritingPrefixes = new HashSet<>();
     private Set<PrefixKey> appliedPrefixes = Set.of();
     private @Nullable String firstPrefix;
     private boolean hasChanges;
@@ -24,8 +29,13 @@ final class InheritingAggregates {
         this.prefixes = prefixes;
     }
 
-    void addRoute(int index) {
-        hasChanges |= indices.add(index);
+    void addRoute(int index, boolean hasReplacedCommunities) {
+        Update prefix = readPrefix(index);
+        PrefixKey key = PrefixKey.create(prefix, prefix.prefixLength);
+        if (!hasReplacedCommunities) {
+            inheritingPrefixes.add(key);
+        }
+        hasChanges |= inheritingPrefixes.contains(key) && indices.add(index);
     }
 
     void removeRoute(int index) {

@@ -50,7 +50,7 @@ final class NextHops {
     }
 
     /** Returns whether {@code nextHop} stands for no address, as that of a route which the router originates. */
-    private static boolean isUnspecified(byte[] nextHop) {
+    static boolean isUnspecified(byte[] nextHop) {
         return Arrays.equals(nextHop, new byte[nextHop.length])
                 || Arrays.equals(nextHop, IPV4_DUMMY)
                 || Arrays.equals(nextHop, IPV6_DISCARD);

@@ -136,6 +136,20 @@ public final class RouterCommunities {
         return matchCount == 1 ? alias : NO_VALUE;
     }
 
+    /** Returns whether {@code aggregate} has a verdict, a neighbor or an import token, which only its routes can give it. */
+    static boolean hasInheritedCommunity(Update aggregate, int asn) {
+        for (int offset = 0; offset < 3 * aggregate.communityCount; offset += 3) {
+            int function = aggregate.communities[offset + 1];
+            if (aggregate.communities[offset] == asn
+                    && (function == VERDICT_FUNCTION
+                            || function == NEIGHBOR_FUNCTION
+                            || LinkTokens.getMarker(function) == LinkTokens.IMPORT_MARKER)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
     static boolean hasProperty(Update route, int asn, int property) {
         for (int offset = 0; offset < 3 * route.communityCount; offset += 3) {
             if (route.communities[offset] == asn

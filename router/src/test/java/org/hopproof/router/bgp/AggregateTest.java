@@ -51,6 +51,44 @@ class AggregateTest extends BgpSessionTestBase {
                 .containsExactly(REJECTION);
     }
 
+    private static String encodeMemberAggregate(String nextHop) {
+        return encodeUpdate(
+                "",
+                ORIGIN
+                        + encodeAttribute(0x40, 2, encodeSegment(3, 65002) + encodeSegment(1, 7, 8))
+                        + encodeAttribute(0x40, 3, nextHop)
+                        + encodeAttribute(0xC0, 7, encodeInts(ASN, 0x0A000001))
+                        + ORIGINATED,
+                encodeInts(1) + COVERING_PREFIX);
+    }
+
+    @Test
+    void anotherMembersAggregateKeepsNoLeak() {
+        assertThat(exchange(router, encodeMemberAggregate("0a000002") + LEAK)).containsExactly(REJECTION);
+    }
+
+    @Test
+    void theRoutersAggregateOfAnotherMembersRoutesKeepsItsLeak() {
+        assertThat(exchange(router, encodeMemberAggregate("c0000008") + LEAK)).isEmpty();
+    }
+
+    @Test
+    void anAggregateWithReplacedCommunitiesKeepsNoLeakUntilItInheritsFromARejection() {
+        String replaced = encodeAggregate(1, COVERING_PREFIX, encodeAttribute(0xC0, 8, encodeInts(100)) + ORIGINATED);
+        assertThat(exchange(router, replaced + LEAK)).containsExactly(REJECTION);
+        String localAs = encodeAttribute(0xC0, 8, encodeInts(100, 0xFFFFFF03));
+        assertThat(exchange(router, encodeAggregate(1, COVERING_PREFIX, localAs + ORIGINATED)))
+                .containsExactly("-6 192.0.2.0/24");
+        assertThat(exchange(router, replaced)).isEmpty();
+    }
+
+    @Test
+    void anAggregateWithItsRoutesNeighborKeepsItsLeak() {
+        String communities = encodeAttribute(0xC0, 8, encodeInts(100)) + encodeCommunities(ASN, 9235, 7, ASN, 7909, 8);
+        assertThat(exchange(router, encodeAggregate(1, COVERING_PREFIX, communities) + LEAK))
+                .isEmpty();
+    }
+
     @Test
     void otherAggregatesAreNotVerifiedAndKeepNoLeak() {
         router.send(encodeAggregate(1, COVERING_PREFIX, REFLECTION + ORIGINATED)
