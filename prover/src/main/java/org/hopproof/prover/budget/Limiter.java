@@ -5,6 +5,7 @@ import static org.hopproof.prover.budget.Account.WINDOW_MILLIS;
 
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashMap;
@@ -438,7 +439,14 @@ final class Limiter {
         boolean hasAccount =
                 snapshots.stream().flatMap(List::stream).anyMatch(entry -> entry.type() == EntryType.RESET);
         if (account.isLost && hasAccount && snapshots.size() >= account.share.hostCount() - 1) {
-            replaceAccount(snapshots);
+            List<List<LedgerEntry>> sources = new ArrayList<>(snapshots);
+            if (snapshots.stream().anyMatch(snapshot -> readHostCount(snapshot) == 0)) {
+                // Version 0.3.0 does not count a removed host's share as spent.
+                long endMillis = PartnerShares.computeUncountedRefillEnd(
+                        snapshots, settings.computeChargeLimit(), ledger.getTimeMillis());
+                sources.add(List.of(new LedgerEntry(EntryType.BUCKET, account.asn, 0, ALL_QUERIERS, endMillis)));
+            }
+            replaceAccount(sources);
         }
     }
 

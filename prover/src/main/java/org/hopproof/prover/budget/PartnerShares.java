@@ -6,22 +6,50 @@ import static org.hopproof.prover.budget.Account.WINDOW_MILLIS;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
 import org.hopproof.prover.budget.LedgerEntry.EntryType;
 
 /**
- * What the other hosts of a network have spent of their charges, by their last snapshots. It selects the kind of a refusal,
- * and never admits a question. Immutable.
+ * What the other hosts of a network have spent of their charges, by their last snapshots. It never admits a
+ * question. Immutable.
  *
  * @param refillEndMillis by share, without forfeited parts, the ledger time at which that share is full again
  */
 record PartnerShares(Map<Share, Long> refillEndMillis) {
     static final PartnerShares UNKNOWN = new PartnerShares(Map.of());
 
-    PartnerShares withSnapshot(List<LedgerEntry> snapshot) {
-        long endMillis = snapshot.stream()
+    private static long readRefillEndMillis(List<LedgerEntry> snapshot) {
+        return snapshot.stream()
                 .filter(entry -> entry.type() == EntryType.BUCKET && entry.querier() == ALL_QUERIERS)
                 .mapToLong(LedgerEntry::timeMillis)
                 .reduce(0, Math::max);
+    }
+
+    /**
+     * Returns the refill end at which a new host's share covers the charges that {@code snapshots}, one of each other host,
+     * list but do not count in their own shares.
+     */
+    static long computeUncountedRefillEnd(List<List<LedgerEntry>> snapshots, int chargeLimit, long nowMillis) {
+        long networkEndMillis = snapshots.stream()
+                .flatMap(List::stream)
+                .filter(entry -> entry.type() == EntryType.GUESS)
+                .collect(Collectors.toMap(LedgerEntry::subject, LedgerEntry::timeMillis, Math::min))
+                .values()
+                .stream()
+                .sorted()
+                .reduce(
+                        0L,
+                        (endMillis, timeMillis) ->
+                                Math.max(endMillis, timeMillis) + WINDOW_MILLIS / Math.max(1, chargeLimit));
+        long countedMillis = snapshots.stream()
+                .mapToLong(snapshot -> Math.max(0, readRefillEndMillis(snapshot) - nowMillis))
+                .sum();
+        long uncountedMillis = (snapshots.size() + 1) * (networkEndMillis - nowMillis) - countedMillis;
+        return nowMillis + Math.min(WINDOW_MILLIS, Math.max(0, uncountedMillis));
+    }
+
+    PartnerShares withSnapshot(List<LedgerEntry> snapshot) {
+        long endMillis = readRefillEndMillis(snapshot);
         Map<Share, Long> changed = new HashMap<>(refillEndMillis);
         snapshot.stream()
                 .filter(entry -> entry.type() == EntryType.RESET)

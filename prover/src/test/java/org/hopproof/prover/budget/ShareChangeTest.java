@@ -119,6 +119,39 @@ class ShareChangeTest {
         assertThat(hosts.stream().map(BudgetFixture::spendBudget)).containsExactly(6, 6);
     }
 
+    /** Version 0.3.0 forfeits nothing at a removal, but its ledger lists the subjects that the removed host has charged. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 3, 4})
+    void aReplacementBesideVersion030RefillsNothing(int removedHostChargeCount) throws IOException {
+        addHosts(2);
+        for (int index = 0; index < removedHostChargeCount; index++) {
+            hosts.get(1).sendQuestion(QUERIER + index, CHARGEABLE[index]);
+        }
+        hosts.get(0).group.mergeFreeSubjects(exportLedger(hosts.get(1))).join();
+        LedgerFiles.Content content = LedgerExport.decode(exportLedger(hosts.get(0)), 0);
+        List<LedgerEntry> entriesWithoutShare = content.entries().stream()
+                .map(entry -> entry.type() == LedgerEntry.EntryType.RESET
+                        ? new LedgerEntry(entry.type(), entry.network(), 0, 0, entry.timeMillis())
+                        : entry)
+                .toList();
+        BudgetFixture replacement = addLostHost();
+        removeHost(1);
+
+        replacement
+                .group
+                .inheritLedger(
+                        assignedHosts.get(replacement).get(0),
+                        LedgerExport.encode(new LedgerFiles.Content(0, content.checkpoint(), entriesWithoutShare)))
+                .join();
+
+        assertThat(replacement.getStatus()).isNotEqualTo(BudgetReport.Status.LEDGER_LOST);
+        assertThat(IntStream.range(4, 12)
+                        .filter(index -> replacement
+                                .sendQuestion(QUERIER + index, CHARGEABLE[index])
+                                .isAnswered()))
+                .hasSize(4 - removedHostChargeCount);
+    }
+
     @Test
     void oldDiskLearnsFromItsCopyOfAHostThatWasAddedAndRemoved() throws IOException {
         addHosts(2);
