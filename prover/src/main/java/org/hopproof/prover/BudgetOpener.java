@@ -156,16 +156,6 @@ final class BudgetOpener {
 
     /** Gives each prover its budget. Call it once, after the first sync. */
     BudgetGroup openBudgets(Directory directory, BudgetStateStore stateStore) throws IOException {
-        List<BudgetSpec> specs = provers.stream()
-                .map(prover -> {
-                    int index = directory.findIndex(prover.getAsn());
-                    return new BudgetSpec(
-                            prover.getAsn(),
-                            budgetSettings,
-                            BudgetState.decode(prover.getNetwork().budgetState()),
-                            index >= 0 && directory.getEpoch(index) > 0);
-                })
-                .toList();
         Set<Integer> requestedAsns = store.loadMoveRequests();
         // A revocation has erased the former hosts, so no checkpoint shows whether this disk is current.
         List<Integer> revokedAsns = requestedAsns.stream()
@@ -188,6 +178,8 @@ final class BudgetOpener {
                 ? HostCheckpoint.read(directory, hostIndex).ledgerCheckpoint()
                 : findMovedCheckpoint(directory, carried);
         hasLoggedLedger = loggedCheckpoint > 0;
+        List<BudgetSpec> specs =
+                provers.stream().map(prover -> createSpec(prover, directory)).toList();
         BudgetGroup group = BudgetGroup.open(ledgerDirectory, clock, specs, loggedCheckpoint, stateStore);
         for (Fingerprint partner : listPartners()) {
             store.loadLedgerCopy(partner).ifPresent(copy -> group.observePartnerLedger(partner, copy));
@@ -224,11 +216,22 @@ final class BudgetOpener {
         return group;
     }
 
+    private BudgetSpec createSpec(Prover prover, Directory directory) {
+        int index = directory.findIndex(prover.getAsn());
+        // A second admission has no epoch. It starts with a full budget only on a host without a logged ledger.
+        return new BudgetSpec(
+                prover.getAsn(),
+                budgetSettings,
+                BudgetState.decode(prover.getNetwork().budgetState()),
+                index >= 0 && (hasLoggedLedger ? directory.getLastEpoch(index) : directory.getEpoch(index)) > 0);
+    }
+
+    /** A host that was bound since, but has not committed, may not have logged a checkpoint either. */
     private static boolean hasErasedHosts(Directory directory, int asn) {
         int index = directory.findIndex(asn);
         return index >= 0
                 && directory.getLastEpoch(index) > 0
-                && listHosts(directory, asn).isEmpty();
+                && (directory.getEpoch(index) == 0 || listHosts(directory, asn).isEmpty());
     }
 
     private Move createMove(int asn, Directory directory) {
