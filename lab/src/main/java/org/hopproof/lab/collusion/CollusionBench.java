@@ -62,7 +62,7 @@ public final class CollusionBench {
     private CollusionReport runExperiments(long seed) throws IOException {
         progress.accept("Sending honest routes");
         Outcome baseline = traffic.sendRoutes(traffic.planRoutes(), true);
-        Outcome strippedLeaks = traffic.sendRoutes(traffic.planLeaks(), false);
+        Outcome strippedLeaks = traffic.sendUntilAnswered(traffic.planLeaks(), false);
         LabProvers provers = new LabProvers(testbed, traffic);
         if (!provers.provesPeeringWithToken(new LinkQuery(
                 testbed.getQuerier(0), testbed.hub.asn(), testbed.hub.peers()[0]))) {

@@ -1,7 +1,9 @@
 package org.hopproof.lab.collusion;
 
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
 import org.hopproof.core.verdict.Reason;
 import org.hopproof.core.verdict.Verdict;
 import org.hopproof.lab.collusion.CollusionReport.Outcome;
@@ -25,6 +27,8 @@ final class HonestTraffic {
 
     private static final int MAX_ROUTE_COUNT = 10_000;
     private static final long INTERVAL_NANOS = 500_000;
+    private static final Duration STALL_TIMEOUT = Duration.ofSeconds(60);
+    private static final Duration STALL_POLL_INTERVAL = Duration.ofMillis(200);
 
     private final Testbed testbed;
     private final TrafficPatterns patterns;
@@ -32,6 +36,8 @@ final class HonestTraffic {
     private final int verifierCount;
     private final AtomicLong wrongCount = new AtomicLong();
     private int unusedEnd;
+
+    private record Measurement(Outcome outcome, long unansweredCount) {}
 
     private record PacedWorkload(UpdatePlan plan) implements PlannedWorkload {
 
@@ -70,7 +76,29 @@ final class HonestTraffic {
         return plan.filterUpdates(index -> expected[index] == Verdict.INVALID.ordinal());
     }
 
+    /**
+     * Sends {@code plan} again while most of its routes get no answer in time and a budget refuses none. A small plan takes
+     * less than one deadline to send, so one stall of the machine can leave no result that says anything about the budgets.
+     */
+    Outcome sendUntilAnswered(UpdatePlan plan, boolean hasLinkTokens) {
+        long endNanos = System.nanoTime() + STALL_TIMEOUT.toNanos();
+        while (true) {
+            Measurement measurement = measureRoutes(plan, hasLinkTokens);
+            Outcome outcome = measurement.outcome();
+            if (2 * measurement.unansweredCount() <= outcome.routeCount()
+                    || outcome.refusedCount() > 0
+                    || System.nanoTime() - endNanos > 0) {
+                return outcome;
+            }
+            LockSupport.parkNanos(STALL_POLL_INTERVAL.toNanos());
+        }
+    }
+
     Outcome sendRoutes(UpdatePlan plan, boolean hasLinkTokens) {
+        return measureRoutes(plan, hasLinkTokens).outcome();
+    }
+
+    private Measurement measureRoutes(UpdatePlan plan, boolean hasLinkTokens) {
         byte[] expected = plan.computeVerdicts(oracle);
         Workload paced = new PacedWorkload(plan);
         AtomicLong provenLeakCount = new AtomicLong();
@@ -83,11 +111,16 @@ final class HonestTraffic {
                 }
                 provenLeakCount.addAndGet(result.leakProven ? 1 : 0);
             });
-            return new Outcome(
+            Outcome outcome = new Outcome(
                     plan.getSize(),
                     report.getCount(Verdict.VALID) + report.getCount(Verdict.INVALID),
                     provenLeakCount.get(),
                     report.getCount(Reason.BUDGET_EXCEEDED));
+            return new Measurement(
+                    outcome,
+                    report.getCount(Reason.TIMEOUT)
+                            + report.getCount(Reason.UNREACHABLE)
+                            + report.getCount(Reason.OVERLOADED));
         }
     }
 

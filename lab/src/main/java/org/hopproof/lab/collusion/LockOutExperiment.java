@@ -33,8 +33,8 @@ final class LockOutExperiment {
                 attack.exhaustedBudgets(),
                 attack.providersLearned(),
                 duringAttack,
-                traffic.sendRoutes(traffic.planRoutes(), true),
-                traffic.sendRoutes(traffic.planRoutes(), false));
+                traffic.sendUntilAnswered(traffic.planRoutes(), true),
+                traffic.sendUntilAnswered(traffic.planRoutes(), false));
     }
 
     /** Asks each network about the largest providers, in order of size, until it refuses. Each round has another querier, so a refusal shows that the shared limit is spent. */
