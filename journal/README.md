@@ -103,6 +103,7 @@ the [manual](../docs/README.md) describes the present.
 ## Bugs
 
 - [admission-file-has-retired-keys](bug-admission-file-has-retired-keys.md): `admission.json` kept the retired keys after `rotate keys`, and the documented remedy admitted them again.
+- [aggregate-with-own-map](bug-aggregate-with-own-map.md): Leaks stayed in use inside an `as-set` aggregate that no rejection could withdraw.
 - [alerts-miss-conditions](bug-alerts-miss-conditions.md): Two alerts could not fire on their conditions.
 - [answer-token-outlives-key](bug-answer-token-outlives-key.md): An old link token kept proving a peering after its overlap, through an answer token.
 - [as-set-aggregate](bug-as-set-aggregate.md): In FRR, rejecting a more specific prefix withdrew the router's whole `as-set` aggregate (partly open).
@@ -147,7 +148,7 @@ the [manual](../docs/README.md) describes the present.
 - [concurrent-edits-fail-more-often](bug-concurrent-edits-fail-more-often.md): Most of a burst of policy edits at three hosts failed.
 - [concurrent-first-changes](bug-concurrent-first-changes.md): Of two concurrent first changes of a policy, the second erased the list that it omitted.
 - [confederation-alternative](bug-confederation-alternative.md): In a confederation, another member's route was returned as the router's own eBGP route.
-- [confederation-loop](bug-confederation-loop.md): In an FRR confederation, two routers forwarded a prefix with a leak to each other.
+- [confederation-loop](bug-confederation-loop.md): In a confederation, two routers forwarded a prefix with a leak to each other.
 - [confederation-rejection-gap](bug-confederation-rejection-gap.md): In a confederation, a rejection did not wait for the valid route of another member's router.
 - [crash-during-exclusion-stops-third-host](bug-crash-during-exclusion-stops-third-host.md): A committer that died while it excluded one standby stopped the other too.
 - [crlf-lookahead](bug-crlf-lookahead.md): A truncated JSON line with CRLF aborted a whole batch, and a valid CRLF file could fail.
@@ -175,7 +176,9 @@ the [manual](../docs/README.md) describes the present.
 - [enforcement-status-500](bug-enforcement-status-500.md): An enforcement change on a full disk got status 500.
 - [enhanced-route-refresh](bug-enhanced-route-refresh.md): The node offered enhanced route refresh, but purged no stale route.
 - [epoch-dates-customer-change](bug-epoch-dates-customer-change.md): A change of customers committed an epoch while a standby was unreachable, and so showed in the log.
+- [epoch-prolongs-own-change](bug-epoch-prolongs-own-change.md): A verdict that the verifier's own change had outdated could stand for another network's 23 s.
 - [even-voter-quorum](bug-even-voter-quorum.md): Four voters committed on two, so growing from three replicas to five could lose an acknowledged commitment.
+- [evidence-misses-prepended-path](bug-evidence-misses-prepended-path.md): A request for a listed leak's evidence missed its link tokens if the path had prepends.
 - [exemption-test-deadline](bug-exemption-test-deadline.md): A test had to observe every router within an exemption of 20 s.
 - [failed-change-returns-after-rejoin](bug-failed-change-returns-after-rejoin.md): A failed change replaced a later acknowledged policy when the committer rejoined from an empty disk.
 - [failed-customer-change-returns](bug-failed-customer-change-returns.md): A failed change of customers could apply after a later acknowledged change.
@@ -208,11 +211,17 @@ the [manual](../docs/README.md) describes the present.
 - [interrupted-replacement](bug-interrupted-replacement.md): A replacement never completed if the leader changed while only the new replica had the entry that adds it.
 - [key-rotation-exempts-other-peerings](bug-key-rotation-exempts-other-peerings.md): The promise checker excused an unproven peering on any path through a network that was rotating its keys.
 - [key-rotation-takes-back-departed-network](bug-key-rotation-takes-back-departed-network.md): Rotating a host's key took back a network that had moved away.
+- [killed-init-advice](bug-killed-init-advice.md): After an interrupted `init`, its repetition only advised another directory.
+- [killed-rejoin-trusts-empty-settings](bug-killed-rejoin-trusts-empty-settings.md): A rejoin that was killed after it had created the store took empty enforcement settings for current.
 - [lagging-follower](bug-lagging-follower.md): A lagging follower stopped the log for one round trip for each entry that it lacked.
 - [late-append-after-old-disk](bug-late-append-after-old-disk.md): An append from before a restart on an old disk replaced a later acknowledged policy.
+- [late-fetch-undoes-mode](bug-late-fetch-undoes-mode.md): After a `move`, a failed second fetch of the enforcement settings suspended the mode that the operator had just set.
 - [late-first-charge](bug-late-first-charge.md): The collusion benchmark counted a subject's late first charge as a second one.
 - [late-host-revives-lost-commitment](bug-late-host-revives-lost-commitment.md): After a forced recovery, a host that returned late applied half of a lost change, or replaced a later one.
+- [late-hosts-share-limit-unfairly](bug-late-hosts-share-limit-unfairly.md): One late host could take the whole limit of late hosts, and refused questions never reached its standby.
 - [late-miss-uses-up-retry](bug-late-miss-uses-up-retry.md): A watched route never got a live answer if its lookups took over 925 ms to miss.
+- [late-prover-delays-retries](bug-late-prover-delays-retries.md): A late prover postponed the retries and the failover of every other prover.
+- [late-prover-hides-leak](bug-late-prover-hides-leak.md): A late prover on a path kept the verifier from asking the healthy networks that prove its leak.
 - [late-prover-narrows-admission](bug-late-prover-narrows-admission.md): One late prover could narrow the admission window for all provers of an event loop.
 - [late-prover-starves-healthy-ones](bug-late-prover-starves-healthy-ones.md): Late provers made a verifier refuse half of the routes that healthy networks decide.
 - [late-retraction](bug-late-retraction.md): In a large table with a stopped node on the paths, an outdated `leak_proven` lasted 38 s.
@@ -239,6 +248,7 @@ the [manual](../docs/README.md) describes the present.
 - [move-rejects-old-standby](bug-move-rejects-old-standby.md): Beside a standby of 0.3.0, a `move` stayed `catching_up` if another standby had been removed.
 - [move-skips-returned-standby](bug-move-skips-returned-standby.md): `move` lost changes of customers if its backup was taken while the standby was down.
 - [move-takes-revoked-network](bug-move-takes-revoked-network.md): A rotation of a shared host's key also requested the move of a departed network, while that was revoked.
+- [nested-aggregate](bug-nested-aggregate.md): A rejection withdrew, without a warning, an `as-set` aggregate that covered another router's aggregate.
 - [network-backup-lacks-ledger](bug-network-backup-lacks-ledger.md): A backup of one network had no ledger.
 - [network-move-revives-enforcement](bug-network-move-revives-enforcement.md): Moving one network to a running member's host with an old backup turned `report-only` back into `enforce`.
 - [network-move-stops-enforcement](bug-network-move-stops-enforcement.md): Moving one network to a new host with a current backup turned its enforcement off.
@@ -255,6 +265,8 @@ the [manual](../docs/README.md) describes the present.
 - [old-disk-undoes-reset](bug-old-disk-undoes-reset.md): An old disk undid a budget reset for a querier, despite a current copy of the ledger.
 - [old-standby-confirms-excluded-host](bug-old-standby-confirms-excluded-host.md): A standby of 0.3.0 kept an excluded, upgraded standby deciding routes from replaced customers.
 - [one-querier-closes-shared-budget](bug-one-querier-closes-shared-budget.md): With a standby, one querier within its own limit exhausted the budget for all others.
+- [other-members-aggregate](bug-other-members-aggregate.md): Another confederation member's `as-set` aggregate made a router flap a leak without end.
+- [overlap-bundle-exceeds-relay-limit](bug-overlap-bundle-exceeds-relay-limit.md): A rotation with an overlap could take a network's whole bundle off the relays.
 - [overlap-opens-no-sealed-answer](bug-overlap-opens-no-sealed-answer.md): During the overlap of a token rotation, the previous tokens opened no sealed answer.
 - [oversized-route](bug-oversized-route.md): In FRR, a leak in an UPDATE of about 65,485 bytes or more stays in use (open).
 - [page-covering-exemption](bug-page-covering-exemption.md): The page gave no hint that the exemption of a covering prefix matches nothing.
@@ -343,6 +355,7 @@ the [manual](../docs/README.md) describes the present.
 - [second-move-after-revocation](bug-second-move-after-revocation.md): After a revocation, a second `move` from an old backup refilled the budget and enforced outdated settings.
 - [secrets-at-excluded-standby](bug-secrets-at-excluded-standby.md): In a partition, one change of secrets at the excluded standby stopped both hosts.
 - [serving-while-behind](bug-serving-while-behind.md): A host kept serving a network that was behind its other hosts, so that network's routers got `no_commitment` and did not fail over.
+- [settings-coerce-null-and-integers](bug-settings-coerce-null-and-integers.md): `disclosure_limit = "null"` loaded as no limit, and `open_peerings = 2` as true.
 - [shared-cluster-id](bug-shared-cluster-id.md): FRR routers with one cluster id cannot both use the valid route of a prefix with a leak (open).
 - [shared-cluster-oscillation](bug-shared-cluster-oscillation.md): FRR routers with one cluster id flapped a prefix without end, and announced its leaks.
 - [shared-cluster-stale-conflict](bug-shared-cluster-stale-conflict.md): A leak stayed in use for an FRR router with the same cluster id that was no longer an iBGP neighbor.
@@ -359,6 +372,7 @@ the [manual](../docs/README.md) describes the present.
 - [stale-reads-after-pause](bug-stale-reads-after-pause.md): After a pause or a restart, a host returned a policy, tokens, enforcement settings and verdicts that had been replaced over 30 s before.
 - [stale-result-own-hop](bug-stale-result-own-hop.md): A `stale_log` result omitted the hop to the verifier, unlike the protocol's layout.
 - [stale-route-hides-ibgp-route](bug-stale-route-hides-ibgp-route.md): In BIRD a prefix with a leak stayed on a failed neighbor with long-lived graceful restart.
+- [stall-empties-leak-measurement](bug-stall-empties-leak-measurement.md): One stall made `bench collusion` report that no leak without tokens was proven.
 - [standby-commits-new-network](bug-standby-commits-new-network.md): A standby that started first became the committer of a new network, so a lab's roles depended on timing.
 - [standby-waits-for-first-host](bug-standby-waits-for-first-host.md): After a second admission or a forced recovery, a current host waited for one that was gone.
 - [stop-logs-rejected-execution](bug-stop-logs-rejected-execution.md): A stop with a change in flight logged a `RejectedExecutionException` as an error.

@@ -11,4 +11,4 @@ A recursive host route to the node was considered and not run: it would follow a
 
 **Cost.** Two prefix tests for each route that BIRD exports to the kernel; not measured.
 
-**Tests:** `EnforcementTest.installsNoRouteInsideTheNodesSubnet`, `DifferentialTest` (`NODE_SUBNET_LEAK`), `leak_covers_node_address.py`.
+**Tests:** `EnforcementTest.installsNoRouteInsideTheNodesSubnet`, `DifferentialTest` (`NODE_SUBNET_LEAK`).
