@@ -13,6 +13,7 @@ import java.util.concurrent.CompletableFuture;
 import org.hopproof.core.policy.Policy;
 import org.hopproof.log.directory.Directory;
 import org.hopproof.net.FileTrees;
+import org.hopproof.net.KnownIssue;
 import org.hopproof.prover.ProverFixture.TestHost;
 import org.hopproof.prover.replication.MoveFile;
 import org.hopproof.prover.store.Access;
@@ -106,6 +107,23 @@ class MoveDataLossTest extends StandbyTestBase {
         moved.start();
 
         waitUntilMoved(withCustomers(8));
+    }
+
+    @Test
+    @KnownIssue // The backup's set still names the removed host as excluded.
+    void moveWithoutTheFormerKeyIgnoresAnExcludedHostThatWasRemoved() throws IOException {
+        TestHost third = addStandby();
+        third.stop();
+        addCustomer(first, 8).join();
+        submitRequest(first, SecretsRequest.removeHost(third.fingerprint));
+        waitUntil(() -> !getLogged().isHostedBy(third.fingerprint));
+        addCustomer(first, 9).join();
+        Files.delete(moved.dataDirectory.resolve("replaced-host.pem"));
+        updateStore(moved, network -> first.getProver(1).getNetwork());
+        moved.start();
+
+        assertThat(moved.getProver(1).getStatus()).isNotEqualTo(InSyncStatus.OUT_OF_SYNC);
+        waitUntilMoved(withCustomers(8, 9));
     }
 
     /** A host of version 0.3.0 binds itself again unless its secrets are outdated. */
