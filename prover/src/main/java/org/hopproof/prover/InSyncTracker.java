@@ -38,7 +38,6 @@ final class InSyncTracker {
     private final FenceRaiser fenceRaiser;
     private @Nullable Long outOfSyncNanos;
     private boolean hasSeenLog;
-    private long startNanos;
 
     /** The root of a commitment with a whole list of customers, which supersedes the changes that this host may lack. */
     private byte @Nullable [] replacementRoot;
@@ -81,14 +80,11 @@ final class InSyncTracker {
                 .dropConfirmed(network.customerEdits());
         if (!hasSeenLog) {
             hasSeenLog = true;
-            startNanos = round.nowNanos();
-            // A committer saves the plan of each exclusion, so this one has an old disk, or a copy from an excluded
-            // host.
-            if (isCommitter && !isMoveRequested && logged.getFence() - set.fence() >= FenceRaiser.EXCLUSION_INCREMENT) {
-                set = set.raiseMinFence(logged.getFence() - FenceRaiser.EXCLUSION_INCREMENT + 1);
+            if (isCommitter && !isMoveRequested) {
+                set = checkStoredSet(set, logged);
             }
         }
-        if (!isCommitter || logged.isOutdated(network)) {
+        if (!isCommitter || isMoveRequested || logged.isOutdated(network)) {
             set = set.withRestored(false);
         }
         boolean isInSync = set.includesHost(round.host(), logged.getFence(), isCommitter);
@@ -97,6 +93,7 @@ final class InSyncTracker {
         } else if (!logged.isOutdated(network) && (isInSync || pollRecovery(set, logged, round, isMoveRequested))) {
             set = issueSet(set.withRestored(false), logged, round);
         }
+        set = set.recordRole(isCommitter);
         boolean hasChanged = !set.equals(network.inSyncSet());
         if (hasChanged) {
             prover.setNetwork(network.withInSyncSet(set));
@@ -112,6 +109,31 @@ final class InSyncTracker {
         }
         publishStatus(logged, round, isCommitter);
         return hasChanged;
+    }
+
+    /** Returns the set with which a committer starts. It is invalid if the log shows that the disk is an old one. */
+    private InSyncSet checkStoredSet(InSyncSet set, LoggedNetwork logged) {
+        // A committer saves the plan of each exclusion, so this one has an old disk, or a copy from an excluded host.
+        if (logged.getFence() - set.fence() >= FenceRaiser.EXCLUSION_INCREMENT
+                && !(set.hosts().isEmpty() && logged.listStandbys().isEmpty())) {
+            // A standby may have been excluded before its backup.
+            return invalidateSet(
+                    set.withRestored(set.isRestored() && set.wasCommitter()),
+                    logged.getFence() - FenceRaiser.EXCLUSION_INCREMENT + 1);
+        }
+        // A host that was excluded before the backup cannot show that it is current.
+        return set.isRestored() ? set.raiseMinFence(set.fence()) : set;
+    }
+
+    /** Invalidates {@code set} unless it is of {@code minFence} or later, also an empty one from before the upgrade. */
+    private InSyncSet invalidateSet(InSyncSet set, int minFence) {
+        return (set.hosts().isEmpty() ? set.addHosts(listHosts()) : set).raiseMinFence(minFence);
+    }
+
+    private List<Fingerprint> listHosts() {
+        return prover.getNetwork().secrets().hosts().stream()
+                .map(HostRecord::fingerprint)
+                .toList();
     }
 
     private InSyncSet updateStandbySet(InSyncSet set, LoggedNetwork logged, Round round, boolean isMoveRequested) {
@@ -130,18 +152,13 @@ final class InSyncTracker {
                 return set.raiseMinFence(logged.getFence());
             }
         }
-        List<Fingerprint> listedHosts = prover.getNetwork().secrets().hosts().stream()
-                .map(HostRecord::fingerprint)
-                .toList();
         if (!set.includesHost(round.host(), logged.getFence(), false)) {
-            // An upgraded committer may have excluded this host before it has received any set.
-            return (set.hosts().isEmpty() ? set.addHosts(listedHosts) : set)
-                    .raiseMinFence(logged.getFence() - InSyncSet.MAX_FENCE_LAG);
+            return invalidateSet(set, logged.getFence() - InSyncSet.MAX_FENCE_LAG);
         }
         // This host has every change that was acknowledged before a binding, and pollCopies covers the later ones.
         return set.hosts().isEmpty() || !isHosted
                 ? set
-                : set.addHosts(listedHosts.stream().filter(logged::isHostedBy).toList());
+                : set.addHosts(listHosts().stream().filter(logged::isHostedBy).toList());
     }
 
     /** Returns whether this host, which was out of sync, has or has superseded every acknowledged change by now. */
@@ -155,10 +172,9 @@ final class InSyncTracker {
         }
         // As on a network's only host, a restore stands for the operator's statement that no change followed the
         // backup.
+        // An unreachable host may be in sync and disprove that, so the operator must remove it first.
         return search.pollResult(logged, round) == Result.FOUND
-                || (set.isRestored()
-                        && set.hosts().contains(round.host())
-                        && !prover.isWaitingForMerges(round.nowNanos() - startNanos));
+                || (set.isRestored() && set.hosts().contains(round.host()) && search.hasAllReplies());
     }
 
     /** Merges the copies of the hosts that a move stops, and returns whether this host has their changes. */
@@ -212,7 +228,7 @@ final class InSyncTracker {
                 && !set.hosts().contains(round.host())
                 && !set.excludedHosts().contains(round.host());
         boolean isAwaited = isCommitter
-                ? isSearching || (set.isRestored() && prover.isWaitingForMerges(round.nowNanos() - startNanos))
+                ? isSearching
                 : prover.getPartners().stream()
                         .filter(partner -> isNew || partner.equals(prover.findCommitterPartner()))
                         .anyMatch(partner -> !partner.isDown() && partner.isAwaited(elapsedNanos));

@@ -201,6 +201,9 @@ final class NetworkState {
         }
         StoredNetwork promoted =
                 logged.recordMissedSequence(logged.promoteCustomers(network)).withUpgraded(prover.areHostsUpgraded());
+        if (prover.hasPartners() && prover.getPartners().stream().allMatch(Partner::hasCurrentFormat)) {
+            promoted = promoted.withHistory(promoted.history().markCurrentPartners());
+        }
         if (!promoted.equals(prover.getNetwork())) {
             prover.setNetwork(promoted);
             isUnsaved = true;
@@ -296,7 +299,7 @@ final class NetworkState {
     private boolean mayLackLaterChange(LoggedNetwork logged) {
         return logged.findLostRow(prover.getNetwork()) != null
                 && prover.lacksCommitterCopy()
-                && !hasQueuedRemoval
+                && !storeRequests.removesHost(Objects.requireNonNull(logged.findCommitter()))
                 && !hasReplacementRequest(logged);
     }
 
@@ -393,7 +396,7 @@ final class NetworkState {
         }
         boolean needsNewEpoch =
                 isRevoked || (isCommitter && current != null && planner.needsNewEpoch(current.getMetadata(), round));
-        boolean isAcknowledging = requests.resolveActive(logged, round, needsNewEpoch);
+        boolean isAcknowledging = requests.resolveActive(logged, round, needsNewEpoch, isUnsaved);
         boolean ordersCustomers = isCommitter && current != null && !isPending && inSyncTracker.isInSync();
         boolean hasPendingEdits = ordersCustomers && network.inSyncSet().hasPendingEdits();
         if (ordersCustomers) {

@@ -104,7 +104,7 @@ final class RequestQueue {
      *
      * @param needsNewEpoch whether the current commitment contradicts the secrets, whose change then waits for the next
      */
-    boolean resolveActive(LoggedNetwork logged, Round round, boolean needsNewEpoch) {
+    boolean resolveActive(LoggedNetwork logged, Round round, boolean needsNewEpoch, boolean isUnsaved) {
         StoredNetwork network = prover.getNetwork();
         if (active == null) {
             return false;
@@ -153,6 +153,11 @@ final class RequestQueue {
             if (!inSyncTracker.pollCopies(logged, round)) {
                 return true;
             }
+        }
+        if (active.tree() != null && isUnsaved) {
+            // After a forced recovery, a host repeats only a root that its store records as logged.
+            round.wakeUp().run();
+            return true;
         }
         prover.recordReplication();
         active.request().result().complete(active.epoch());

@@ -6,6 +6,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.hopproof.log.directory.NetworkHistory;
+import org.hopproof.net.Fingerprint;
 import org.hopproof.prover.store.NetworkSecrets;
 import org.hopproof.prover.store.SecretsRequest.Kind;
 import org.hopproof.prover.store.SecretsRequest.Queued;
@@ -54,6 +55,14 @@ final class StoreRequests {
 
     boolean isEmpty() {
         return queue.isEmpty();
+    }
+
+    /** Returns whether a queued request removes {@code host} from the network. */
+    boolean removesHost(Fingerprint host) {
+        return queue.stream()
+                .map(Queued::request)
+                .anyMatch(request -> request.kind() == Kind.REVOKE_ALL
+                        || (request.kind() == Kind.REMOVE_HOST && host.equals(Fingerprint.fromBytes(request.value()))));
     }
 
     /** Has the log's history read if only that can show whether a request has run. */

@@ -16,6 +16,7 @@ import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.hopproof.core.policy.Policy;
 import org.hopproof.core.policy.Relation;
+import org.hopproof.log.directory.Directory;
 import org.hopproof.net.FileTrees;
 import org.hopproof.net.Fingerprint;
 import org.hopproof.prover.ProverFixture.TestHost;
@@ -72,6 +73,56 @@ class CustomerFaultTest extends StandbyTestBase {
         upgradeStandbyInPartition();
         restoreCommitterAfterExclusion();
         submitConcurrentChanges();
+        revertCommitterInPartition();
+        changeCustomerAcrossRecovery();
+    }
+
+    /** A backup, or a disk of version 0.3.0 from before an exclusion, lacks a change that the standbys have. */
+    private void revertCommitterInPartition() throws Exception {
+        TestHost committer = findCommitter();
+        Path disk = copyDisk(committer);
+        repairAll();
+        boolean isBackup = random.nextBoolean();
+        if (!isBackup || random.nextBoolean()) {
+            TestHost standby = selectStandby();
+            isolateHost(standby);
+            waitUntilExcluded(standby);
+            repairAll();
+        }
+        changeCustomer(committer, nextAsn++, true, -1);
+        repairAll();
+        committer.stop();
+        isolateHost(committer);
+        if (isBackup) {
+            restoreBackup(committer, disk);
+        } else {
+            FileTrees.delete(committer.dataDirectory);
+            FileTrees.copySecret(disk, committer.dataDirectory);
+            downgradeStore(committer);
+            committer.start();
+        }
+        checkDecidingHosts();
+        waitUntilAnyHostDecides();
+        repairAll();
+    }
+
+    /** A standby removes a customer after a forced recovery has lost the fence under which the committer added it. */
+    private void changeCustomerAcrossRecovery() throws Exception {
+        TestHost committer = findCommitter();
+        TestHost standby = selectStandby();
+        Directory recovered = fixture.log.getDirectory();
+        int customer = nextAsn++;
+        excludeHost(standby);
+        changeCustomer(committer, customer, true, -1);
+        for (TestHost host : hosts) {
+            host.stop();
+        }
+        forceRecovery(recovered);
+        standby.start();
+        submitChange(standby, 0, nextAsn++).join();
+        changeCustomer(standby, customer, false, -1);
+        assertThat(resolved).containsEntry(customer, false);
+        repairAll();
     }
 
     private TestHost selectStandby() {
@@ -116,6 +167,8 @@ class CustomerFaultTest extends StandbyTestBase {
         committer.stop();
         setPartitioned(random.nextBoolean());
         restoreBackup(committer, backup);
+        checkDecidingHosts();
+        setPartitioned(false);
         waitUntil(() -> findDecidingPolicy(committer) != null);
         checkDecidingHosts();
         repairAll();

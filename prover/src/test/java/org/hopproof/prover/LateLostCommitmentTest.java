@@ -6,6 +6,7 @@ import static org.hopproof.prover.ProverFixture.NONE;
 import static org.hopproof.prover.ProverFixture.asns;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.stream.Stream;
 import org.hopproof.core.policy.Policy;
 import org.hopproof.log.directory.Commands;
@@ -13,6 +14,8 @@ import org.hopproof.log.directory.Directory;
 import org.hopproof.log.directory.NetworkKeys;
 import org.hopproof.prover.ProverFixture.TestHost;
 import org.hopproof.prover.store.Access;
+import org.hopproof.prover.store.InSyncSet;
+import org.hopproof.prover.store.NodeStore;
 import org.hopproof.prover.store.SecretsRequest;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -35,12 +38,16 @@ class LateLostCommitmentTest extends StandbyTestBase {
         }
         first.getProver(1).setPolicy(LOST_POLICY).join();
         first.stop();
-        fixture.log.rollBack(recovered);
+        forceRecovery(recovered);
         second.start();
     }
 
     private void assertBothHostsDecideFrom(Policy expected) throws IOException {
         first.start();
+        assertBothRunningHostsDecideFrom(expected);
+    }
+
+    private void assertBothRunningHostsDecideFrom(Policy expected) {
         waitUntilReplicated();
         waitUntil(() -> Stream.of(first, second)
                 .allMatch(host -> host.getProver(1).hasAllCopies() && findDecidingPolicy(host) != null));
@@ -141,10 +148,115 @@ class LateLostCommitmentTest extends StandbyTestBase {
         first.start();
         first.getProver(1).setPolicy(LOST_POLICY).join();
         first.stop();
-        fixture.log.rollBack(recovered);
+        forceRecovery(recovered);
         second.start();
         second.getProver(1).setPolicy(withCustomers()).join();
 
         assertBothHostsDecideFrom(withCustomers());
+    }
+
+    @Test
+    void customersUnderALostFenceDoNotReplaceALaterPolicy() throws IOException {
+        waitUntilReplicated();
+        Directory recovered = fixture.log.getDirectory();
+        excludeHost(second);
+        first.getProver(1).setPolicy(withCustomers(7)).join();
+        first.stop();
+        forceRecovery(recovered);
+        second.start();
+        Policy expected = new Policy(1, asns(20), NONE, asns(8));
+        second.getProver(1).setPolicy(expected).join();
+
+        assertBothHostsDecideFrom(expected);
+    }
+
+    @Test
+    void lostPolicyOfARemovedCommitterDoesNotReplaceALaterChangeOfCustomers() throws IOException {
+        TestHost third = addStandby();
+        first.getProver(1).setPolicy(withCustomers(7)).join();
+        waitUntilReplicated();
+        Directory recovered = fixture.log.getDirectory();
+        second.stop();
+        for (int count = 0; count < 2; count++) {
+            first.stop();
+            first.start();
+            first.getProver(1)
+                    .setPolicy(new Policy(1, asns(20 + count), NONE, asns(9)))
+                    .join();
+        }
+        waitUntilProves(third, new Policy(1, asns(21), NONE, asns(9)));
+        first.stop();
+        third.stop();
+        forceRecovery(recovered);
+        second.start();
+        submitRequest(second, SecretsRequest.removeHost(first.fingerprint));
+        second.getProver(1).setPolicy(withCustomers()).join();
+        third.start();
+        waitUntil(() -> Stream.of(second, third)
+                .allMatch(host -> host.getProver(1).hasAllCopies() && findDecidingPolicy(host) != null));
+
+        assertThat(findDecidingPolicy(second)).isEqualTo(withCustomers());
+        assertThat(findDecidingPolicy(third)).isEqualTo(withCustomers());
+    }
+
+    @Test
+    void removalOfAThirdHostDoesNotRepeatALostCommitment() throws IOException {
+        TestHost third = addStandby();
+        waitUntilReplicated();
+        Directory recovered = fixture.log.getDirectory();
+        third.stop();
+        first.stop();
+        second.getProver(1).setPolicy(LOST_POLICY).join();
+        second.stop();
+        forceRecovery(recovered);
+        first.start();
+        addCustomer(first, 8).join();
+        first.stop();
+        SecretsRequest.Queued removal;
+        try (NodeStore store = NodeStore.open(second.dataDirectory)) {
+            removal = store.addRequest(1, SecretsRequest.removeHost(third.fingerprint));
+        }
+        second.start();
+        assertThat(second.getProver(1).getStatus()).isEqualTo(InSyncStatus.OUT_OF_SYNC);
+        first.start();
+        waitUntil(() -> removal.isIncludedIn(first.getProver(1).getNetwork().secrets()));
+
+        assertBothRunningHostsDecideFrom(withCustomers(8));
+    }
+
+    /** Version 0.3.0 orders its edits by the fence alone, so the other hosts must too. */
+    @Test
+    void editsBesideAnOlderHostIgnoreTheReplicaRevision() throws IOException {
+        raiseReplicaRevision();
+        second.stop();
+        downgradeStore(first);
+        updateStore(first, network -> network.withInSyncSet(InSyncSet.createEmpty(getLoggedFence())));
+        first.start();
+        waitUntilInSync(first);
+        addCustomer(first, 8).join();
+
+        assertThat(first.getProver(1).getNetwork().customerEdits().getLatestTime() >>> 42)
+                .isLessThanOrEqualTo(getLoggedFence());
+    }
+
+    @Test
+    void acknowledgedEpochIsSavedAsLogged() throws IOException {
+        second.stop();
+        for (int provider = 10; provider < 15; provider++) {
+            // The callback runs on the committer's thread, before its next write.
+            assertThat(first.getProver(1)
+                            .setPolicy(new Policy(1, asns(provider), NONE, NONE))
+                            .thenApply(epoch -> isRootSavedAsLogged(first))
+                            .join())
+                    .isTrue();
+        }
+    }
+
+    private boolean isRootSavedAsLogged(TestHost host) {
+        try (NodeStore store = NodeStore.open(host.dataDirectory)) {
+            return store.loadNetwork(1).history().isLoggedRoot(getLogged().getRoot());
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 }

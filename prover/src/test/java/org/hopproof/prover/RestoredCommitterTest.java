@@ -5,10 +5,16 @@ import static org.hopproof.net.Polling.waitUntil;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
+import org.hopproof.net.FileTrees;
 import org.hopproof.net.KnownIssue;
 import org.hopproof.prover.ProverFixture.TestHost;
+import org.hopproof.prover.store.Access;
+import org.hopproof.prover.store.NodeStore;
+import org.hopproof.prover.store.SecretsRequest;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A backup of a network with a standby is restored after the log's fence has risen. */
@@ -21,22 +27,20 @@ class RestoredCommitterTest extends StandbyTestBase {
         return backup;
     }
 
-    private void excludeStandby() throws IOException {
-        int fence = getLoggedFence();
-        second.stop();
-        waitUntil(() -> getLoggedFence() >= fence + FenceRaiser.EXCLUSION_INCREMENT);
-    }
-
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void backupFromBeforeAnExclusionRestoresToReady(boolean isStandbyRunning) throws IOException {
         Path backup = takeBackup(first);
-        excludeStandby();
+        excludeHost(second);
         first.stop();
         if (isStandbyRunning) {
             second.start();
         }
         restoreBackup(first, backup);
+        if (!isStandbyRunning) {
+            assertThat(findDecidingPolicy(first)).isNull();
+            submitRequest(first, SecretsRequest.removeHost(second.fingerprint));
+        }
 
         waitUntil(() -> withCustomers(5).equals(findDecidingPolicy(first)));
         assertThat(fixture.getLoggedEpoch(1)).isEqualTo(1);
@@ -47,7 +51,7 @@ class RestoredCommitterTest extends StandbyTestBase {
     void backupStaysBehindIfAnExcludedStandbyShowsThatItLacksAChange() throws IOException {
         Path backup = takeBackup(first);
         addCustomer(first, 6).join();
-        excludeStandby();
+        excludeHost(second);
         addCustomer(first, 7).join();
         first.stop();
         second.start();
@@ -56,12 +60,86 @@ class RestoredCommitterTest extends StandbyTestBase {
         assertThat(findDecidingPolicy(first)).isNull();
     }
 
+    @ParameterizedTest
+    @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+    void outdatedBackupDoesNotStopAnUnreachableHostThatIsInSync(boolean isOfStandby, boolean hasExclusion)
+            throws IOException {
+        TestHost restored = isOfStandby ? second : first;
+        TestHost running = isOfStandby ? first : second;
+        Path backup = takeBackup(restored);
+        if (isOfStandby) {
+            submitRequest(second, SecretsRequest.replaceCredential(Access.ROUTER, "router"));
+            // The backup keeps its set, but has the secrets of the takeover, so that only the set can stop it.
+            waitUntilReplicated();
+            copySecrets(second, backup);
+        }
+        if (hasExclusion) {
+            excludeHost(running);
+            running.start();
+            waitUntilReplicated();
+        }
+        addCustomer(restored, 6).join();
+        restored.stop();
+        setPartitioned(true);
+        int fence = getLoggedFence();
+        restoreBackup(restored, backup);
+
+        assertThat(findDecidingPolicy(restored)).isNull();
+        assertThat(getLoggedFence()).isEqualTo(fence);
+        assertThat(findDecidingPolicy(running)).isEqualTo(withCustomers(5, 6));
+        setPartitioned(false);
+        waitUntil(() -> withCustomers(5, 6).equals(findDecidingPolicy(restored)));
+    }
+
+    private static void copySecrets(TestHost host, Path backup) throws IOException {
+        try (NodeStore store = NodeStore.open(backup)) {
+            store.saveNetworks(List.of(store.loadNetwork(1)
+                    .withSecrets(host.getProver(1).getNetwork().secrets(), null)));
+        }
+    }
+
+    @Test
+    void backupOfAStandbyIsNotTrustedAfterItsTakeoverAndAnExclusion() throws IOException {
+        Path backup = takeBackup(second);
+        submitRequest(second, SecretsRequest.replaceCredential(Access.ROUTER, "router"));
+        waitUntilReplicated();
+        copySecrets(second, backup);
+        excludeHost(first);
+        addCustomer(second, 6).join();
+        second.stop();
+        first.start();
+        restoreBackup(second, backup);
+        waitUntil(() -> !second.getProver(1).getInSyncStatus().isAwaited());
+
+        assertThat(findDecidingPolicy(second)).isNull();
+    }
+
+    @Test
+    void diskFromBeforeTheUpgradeDoesNotStopAnUnreachableHostThatIsInSync() throws IOException {
+        Path disk = takeBackup(first);
+        excludeHost(second);
+        second.start();
+        waitUntilReplicated();
+        addCustomer(first, 6).join();
+        first.stop();
+        setPartitioned(true);
+        FileTrees.delete(first.dataDirectory);
+        FileTrees.copySecret(disk, first.dataDirectory);
+        downgradeStore(first);
+        first.start();
+
+        assertThat(findDecidingPolicy(first)).isNull();
+        assertThat(findDecidingPolicy(second)).isEqualTo(withCustomers(5, 6));
+        setPartitioned(false);
+        waitUntil(() -> withCustomers(5, 6).equals(findDecidingPolicy(first)));
+    }
+
     /** The host cannot tell a lost committer from one that is cut off from it and changes customers. */
     @Test
     @KnownIssue
     void backupOfAStandbyFromBeforeItsExclusionRestoresToReadyWithoutItsCommitter() throws IOException {
         Path backup = takeBackup(second);
-        excludeStandby();
+        excludeHost(second);
         first.stop();
         restoreBackup(second, backup);
 

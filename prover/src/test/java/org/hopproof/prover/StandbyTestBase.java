@@ -23,6 +23,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.hopproof.core.policy.Policy;
 import org.hopproof.log.directory.Binary;
+import org.hopproof.log.directory.Commands;
 import org.hopproof.log.directory.Directory;
 import org.hopproof.log.directory.HostRecord;
 import org.hopproof.log.directory.Outcome;
@@ -238,6 +239,13 @@ abstract class StandbyTestBase extends ProverTestBase {
                 && host.getProver(1).getInSyncStatus().isInSync());
     }
 
+    /** Stops a standby, and waits until the log shows its exclusion. */
+    void excludeHost(TestHost host) throws IOException {
+        int fence = getLoggedFence();
+        host.stop();
+        waitUntil(() -> getLoggedFence() >= fence + FenceRaiser.EXCLUSION_INCREMENT);
+    }
+
     void waitUntilExcluded(TestHost host) {
         waitUntil(() -> !host.getProver(1).getInSyncStatus().isInSync());
     }
@@ -293,6 +301,21 @@ abstract class StandbyTestBase extends ProverTestBase {
 
     private static int[] appendAsn(int[] asns, int asn) {
         return IntStream.concat(IntStream.of(asns), IntStream.of(asn)).toArray();
+    }
+
+    /** Sets the log back to {@code earlier}, and raises the revision of the replica list, as {@code force-recovery} does. */
+    void forceRecovery(Directory earlier) {
+        fixture.log.rollBack(earlier);
+        raiseReplicaRevision();
+    }
+
+    void raiseReplicaRevision() {
+        HostRecord replica =
+                new HostRecord(new Address("127.0.0.1", 1), Identity.generate().getFingerprint());
+        fixture.log
+                .appendAll(List.of(Commands.setReplicas(
+                        fixture.log.getDirectory(), fixture.log.getFederationKey(), List.of(replica))))
+                .join();
     }
 
     /** Changes the store of a stopped host. */

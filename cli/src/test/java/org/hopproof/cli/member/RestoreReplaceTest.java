@@ -7,12 +7,16 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.hopproof.core.policy.Policy;
 import org.hopproof.daemon.NodeConfig;
 import org.hopproof.prover.Prover;
 import org.hopproof.prover.ProverStatus;
 import org.hopproof.prover.budget.BudgetReport;
+import org.hopproof.prover.store.CustomerEdits;
+import org.hopproof.prover.store.InSyncSet;
 import org.hopproof.prover.store.NodeStore;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -22,6 +26,25 @@ import org.junit.jupiter.params.provider.ValueSource;
 class RestoreReplaceTest extends RestoreTestBase {
     /** Reading offset 0 of this file fails with EIO. */
     private static final Path UNREADABLE_FILE = Path.of("/proc/self/mem");
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void marksTheInSyncSetAsRestoredAndKeepsTheRoleAtTheBackup(boolean isCommitter) throws IOException {
+        addStandby();
+        NodeFiles files = NodeFiles.load(getConfig(nodeDirectory));
+        InSyncSet saved = InSyncSet.create(3, Set.of(files.loadFingerprint()), Set.of(), CustomerEdits.NONE)
+                .recordRole(isCommitter);
+        try (NodeStore store = files.openStore()) {
+            store.saveNetworks(List.of(store.loadNetwork(ASN).withInSyncSet(saved)));
+        }
+        saveBackup();
+
+        restoreBackup(nodeDirectory, "--replace");
+
+        try (NodeStore store = files.openStore()) {
+            assertThat(store.loadNetwork(ASN).inSyncSet()).isEqualTo(saved.withRestored(true));
+        }
+    }
 
     @Test
     void keepsAnEpochOfTheNodeThatPrecedesAChangeOfCustomers() throws IOException {

@@ -13,7 +13,7 @@ import org.hopproof.log.directory.Binary;
  * out of the log, where their time would pair them with the customer's new epoch. Hosts merge their maps, which
  * hold only changes that the {@link InSyncSet} has confirmed or the log has accepted. Immutable.
  *
- * <p>The time of a change is logical: the committer's fence, then the epoch, then a count. No clock orders changes.
+ * <p>The time of a change is logical: the {@linkplain #computeTerm term}, then the epoch, then a count. No clock orders changes.
  *
  * @param versions for each changed ASN, twice the time of its latest change, plus 1 if it is a customer. The version of AS0
  *     marks the latest replacement of the whole list, which voids all earlier versions. That of the network's own ASN,
@@ -36,6 +36,17 @@ public record CustomerEdits(Map<Integer, Long> versions) {
     private static final int EPOCH_SHIFT = 17;
     private static final long MAX_EPOCH = (1 << 24) - 2;
     private static final long MAX_FENCE = (1 << 20) - 1;
+
+    /** A forced recovery that loses this many takeovers may leave later changes with an earlier time. */
+    private static final int TERMS_PER_REVISION = 1 << 12;
+
+    /**
+     * Returns the term of a change under {@code fence}. A forced recovery lowers the fence, but raises the revision of the
+     * log's replica list, so the term of every later change is above those of the lost fences.
+     */
+    public static int computeTerm(int replicaRevision, int fence) {
+        return (int) Math.min((long) replicaRevision * TERMS_PER_REVISION + fence, MAX_FENCE);
+    }
 
     private static boolean isCustomer(long version) {
         return (version & 1) != 0;
@@ -69,9 +80,9 @@ public record CustomerEdits(Map<Integer, Long> versions) {
                 .orElse(0);
     }
 
-    /** Returns the committer's fence at the latest change, or 0. */
+    /** Returns a lower bound of the committer's fence at the latest change, or 0. */
     int getLatestFence() {
-        return (int) (getLatestTime() >>> FENCE_SHIFT);
+        return (int) (getLatestTime() >>> FENCE_SHIFT) % TERMS_PER_REVISION;
     }
 
     /**
@@ -80,9 +91,9 @@ public record CustomerEdits(Map<Integer, Long> versions) {
      * @param namedAsns recorded even if they do not differ, since another host may have changed them; may include {@link #WHOLE_LIST}
      * @param epoch the epoch in which the change takes effect
      */
-    public CustomerEdits recordChange(Policy before, Policy after, IntStream namedAsns, int fence, int epoch) {
+    public CustomerEdits recordChange(Policy before, Policy after, IntStream namedAsns, int term, int epoch) {
         long time = Math.max(
-                Math.min(fence, MAX_FENCE) << FENCE_SHIFT
+                Math.min(term, MAX_FENCE) << FENCE_SHIFT
                         | LOGICAL_TIME_FLAG
                         | Math.min(epoch, MAX_EPOCH) << EPOCH_SHIFT,
                 getLatestTime() + 1);
@@ -99,16 +110,16 @@ public record CustomerEdits(Map<Integer, Long> versions) {
      *
      * @param isUpgraded whether all hosts understand {@link #WHOLE_LIST}
      */
-    public CustomerEdits recordReplacement(Policy before, Policy after, boolean isUpgraded, int fence, int epoch) {
+    public CustomerEdits recordReplacement(Policy before, Policy after, boolean isUpgraded, int term, int epoch) {
         IntStream namedAsns = IntStream.concat(
                 IntStream.of(after.customers()), isUpgraded ? IntStream.of(WHOLE_LIST) : IntStream.empty());
-        return recordChange(before, after, namedAsns, fence, epoch);
+        return recordChange(before, after, namedAsns, term, epoch);
     }
 
     /**
      * Returns these edits with their latest change also recorded for an ASN that only the host at {@code hostPosition}
-     * names. A forced recovery lowers the fence, so a lost change of another host may have a later time for all other
-     * ASNs, and would seem to {@linkplain #includes include} this change.
+     * names. Beside a host of version 0.3.0, or if a forced recovery has lost a revision of the replica list, a lost change
+     * of another host may have a later time for all other ASNs, and would seem to {@linkplain #includes include} this change.
      *
      * @param after the policy after the change, which decides whether that ASN is a customer, as for any other
      * @param hostPosition -1 without a standby

@@ -26,6 +26,7 @@ import org.jspecify.annotations.Nullable;
  * @param plan the exclusion that the committer is about to append. Only the hosts that it retains keep it
  * @param isRestored whether the operator has restored this copy from a backup, and no host has shown it to be outdated.
  *     Hosts do not merge it
+ * @param wasCommitter whether the host was the committer when it saved this copy, or took its backup. Hosts do not merge it
  */
 public record InSyncSet(
         int fence,
@@ -34,7 +35,8 @@ public record InSyncSet(
         CustomerEdits pendingEdits,
         int minFence,
         @Nullable Plan plan,
-        boolean isRestored) {
+        boolean isRestored,
+        boolean wasCommitter) {
     /** A takeover raises the fence by 1 and a committer's start by 2, and neither invalidates the set. */
     public static final int MAX_FENCE_LAG = 2;
 
@@ -64,14 +66,14 @@ public record InSyncSet(
 
     public static InSyncSet create(
             int fence, Set<Fingerprint> hosts, Set<Fingerprint> excludedHosts, CustomerEdits pendingEdits) {
-        return new InSyncSet(fence, Set.copyOf(hosts), Set.copyOf(excludedHosts), pendingEdits, 0, null, false);
+        return new InSyncSet(fence, Set.copyOf(hosts), Set.copyOf(excludedHosts), pendingEdits, 0, null, false, false);
     }
 
     /** Returns whether {@code host}, which stores this set, has every change that was acknowledged up to {@code loggedFence}. */
     public boolean includesHost(Fingerprint host, int loggedFence, boolean isCommitter) {
         return (hosts.isEmpty() || hosts.contains(host))
                 && fence >= minFence
-                && (isCommitter || fence >= loggedFence - MAX_FENCE_LAG);
+                && (isCommitter ? !isRestored : fence >= loggedFence - MAX_FENCE_LAG);
     }
 
     public boolean hasPendingEdits() {
@@ -79,15 +81,22 @@ public record InSyncSet(
     }
 
     public InSyncSet withPendingEdits(CustomerEdits edits) {
-        return new InSyncSet(fence, hosts, excludedHosts, edits, minFence, plan, isRestored);
+        return new InSyncSet(fence, hosts, excludedHosts, edits, minFence, plan, isRestored, wasCommitter);
     }
 
     public InSyncSet withPlan(@Nullable Plan newPlan) {
-        return new InSyncSet(fence, hosts, excludedHosts, pendingEdits, minFence, newPlan, isRestored);
+        return new InSyncSet(fence, hosts, excludedHosts, pendingEdits, minFence, newPlan, isRestored, wasCommitter);
     }
 
     public InSyncSet withRestored(boolean isFromBackup) {
-        return new InSyncSet(fence, hosts, excludedHosts, pendingEdits, minFence, plan, isFromBackup);
+        return new InSyncSet(fence, hosts, excludedHosts, pendingEdits, minFence, plan, isFromBackup, wasCommitter);
+    }
+
+    /** Returns this set with the present role of its host, unless it is empty or still describes a backup. */
+    public InSyncSet recordRole(boolean isCommitter) {
+        return hosts.isEmpty() || isRestored
+                ? this
+                : new InSyncSet(fence, hosts, excludedHosts, pendingEdits, minFence, plan, false, isCommitter);
     }
 
     /** Returns this set as {@code restore} saves it. A host that was out of sync at its backup stays so. */
@@ -98,7 +107,7 @@ public record InSyncSet(
     /** Returns this set with those of {@code addedHosts} that it does not exclude. */
     public InSyncSet addHosts(Collection<Fingerprint> addedHosts) {
         Set<Fingerprint> newHosts = computeUnion(hosts, computeDifference(addedHosts, excludedHosts));
-        return new InSyncSet(fence, newHosts, excludedHosts, pendingEdits, minFence, plan, isRestored);
+        return new InSyncSet(fence, newHosts, excludedHosts, pendingEdits, minFence, plan, isRestored, wasCommitter);
     }
 
     /**
@@ -121,7 +130,8 @@ public record InSyncSet(
                         pendingEdits,
                         minFence,
                         null,
-                        isRestored);
+                        isRestored,
+                        wasCommitter);
     }
 
     /** Returns this set without its pending edits if {@code confirmedEdits} include them. */
@@ -133,7 +143,14 @@ public record InSyncSet(
         return hosts.isEmpty()
                 ? this
                 : new InSyncSet(
-                        fence, hosts, excludedHosts, pendingEdits, Math.max(minFence, newMinFence), plan, isRestored);
+                        fence,
+                        hosts,
+                        excludedHosts,
+                        pendingEdits,
+                        Math.max(minFence, newMinFence),
+                        plan,
+                        isRestored,
+                        wasCommitter);
     }
 
     /** Follows a forced recovery that has lowered the log's fence, so that later sets outrank this one. */
@@ -143,7 +160,7 @@ public record InSyncSet(
         }
         int newMinFence = Math.min(minFence, loggedFence);
         int newFence = Math.min(fence, fence < minFence ? newMinFence - 1 : loggedFence);
-        return new InSyncSet(newFence, hosts, excludedHosts, pendingEdits, newMinFence, null, isRestored);
+        return new InSyncSet(newFence, hosts, excludedHosts, pendingEdits, newMinFence, null, isRestored, wasCommitter);
     }
 
     /** Returns the set of the later fence, or the union if the fences are equal. */
@@ -159,7 +176,8 @@ public record InSyncSet(
                     other.pendingEdits,
                     minFence,
                     other.plan,
-                    isRestored);
+                    isRestored,
+                    wasCommitter);
         }
         Set<Fingerprint> newHosts = computeUnion(hosts, other.hosts);
         return new InSyncSet(
@@ -169,7 +187,8 @@ public record InSyncSet(
                 pendingEdits.merge(other.pendingEdits),
                 minFence,
                 Plan.merge(plan, other.plan),
-                isRestored);
+                isRestored,
+                wasCommitter);
     }
 
     private static Set<Fingerprint> computeUnion(Set<Fingerprint> first, Set<Fingerprint> second) {
@@ -188,7 +207,7 @@ public record InSyncSet(
                 output.writeInt(minFence),
                 plan,
                 (value, target) -> writeHosts(value.excludedHosts(), target.writeInt(value.fence())));
-        output.writeBoolean(isRestored);
+        output.writeBoolean(isRestored).writeBoolean(wasCommitter);
     }
 
     private static void writeHosts(Set<Fingerprint> fingerprints, ByteBuf output) {
@@ -203,6 +222,7 @@ public record InSyncSet(
                 CustomerEdits.readFrom(input),
                 input.readInt(),
                 Binary.readOptional(input, source -> new Plan(source.readInt(), readHosts(source))),
+                input.readBoolean(),
                 input.readBoolean());
     }
 

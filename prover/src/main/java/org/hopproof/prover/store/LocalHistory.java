@@ -18,10 +18,15 @@ import org.hopproof.log.directory.NetworkKeys;
  * @param loggedRootPrefix the first bytes of the latest root whose customer edits the host has put into effect, or 0
  * @param rootPrefixes the first bytes of each root that the store no longer holds, or has missed
  * @param retiredKeys the keys that rotations have replaced. They only sign: their agreement secrets are zeros
+ * @param hasCurrentPartners whether the host has seen all other hosts of the network run version 0.4.0 or later
  */
 public record LocalHistory(
-        long missedSequence, long loggedRootPrefix, long[] rootPrefixes, List<NetworkKeys> retiredKeys) {
-    static final LocalHistory EMPTY = new LocalHistory(0, 0, new long[0], List.of());
+        long missedSequence,
+        long loggedRootPrefix,
+        long[] rootPrefixes,
+        List<NetworkKeys> retiredKeys,
+        boolean hasCurrentPartners) {
+    static final LocalHistory EMPTY = new LocalHistory(0, 0, new long[0], List.of(), false);
 
     private static long getPrefix(byte[] root) {
         return root.length < Long.BYTES ? 0 : ByteBuffer.wrap(root).getLong();
@@ -37,13 +42,13 @@ public record LocalHistory(
     }
 
     public LocalHistory withLoggedRoot(byte[] root) {
-        return new LocalHistory(missedSequence, getPrefix(root), rootPrefixes, retiredKeys);
+        return new LocalHistory(missedSequence, getPrefix(root), rootPrefixes, retiredKeys, hasCurrentPartners);
     }
 
     public LocalHistory withRoot(byte[] root) {
         long[] prefixes = Arrays.copyOf(rootPrefixes, rootPrefixes.length + 1);
         prefixes[rootPrefixes.length] = getPrefix(root);
-        return new LocalHistory(missedSequence, loggedRootPrefix, prefixes, retiredKeys);
+        return new LocalHistory(missedSequence, loggedRootPrefix, prefixes, retiredKeys, hasCurrentPartners);
     }
 
     /** Adds the roots of {@code other}. Returns this object if it has them all. */
@@ -56,7 +61,7 @@ public record LocalHistory(
                 .toArray();
         return Arrays.equals(prefixes, rootPrefixes)
                 ? this
-                : new LocalHistory(missedSequence, loggedRootPrefix, prefixes, retiredKeys);
+                : new LocalHistory(missedSequence, loggedRootPrefix, prefixes, retiredKeys, hasCurrentPartners);
     }
 
     /** Adds the retired keys of {@code other}. Returns this object if it has them all. */
@@ -71,8 +76,12 @@ public record LocalHistory(
         return merged;
     }
 
+    public LocalHistory markCurrentPartners() {
+        return new LocalHistory(missedSequence, loggedRootPrefix, rootPrefixes, retiredKeys, true);
+    }
+
     LocalHistory withMissedSequence(long sequence) {
-        return new LocalHistory(sequence, loggedRootPrefix, rootPrefixes, retiredKeys);
+        return new LocalHistory(sequence, loggedRootPrefix, rootPrefixes, retiredKeys, hasCurrentPartners);
     }
 
     LocalHistory withRetiredKeys(NetworkKeys keys) {
@@ -81,13 +90,15 @@ public record LocalHistory(
                 loggedRootPrefix,
                 rootPrefixes,
                 Stream.concat(retiredKeys.stream(), Stream.of(keys.withoutAgreementSecret()))
-                        .toList());
+                        .toList(),
+                hasCurrentPartners);
     }
 
     void writeTo(ByteBuf output) {
         output.writeLong(missedSequence).writeLong(loggedRootPrefix).writeInt(rootPrefixes.length);
         LongStream.of(rootPrefixes).forEach(output::writeLong);
         Binary.writeList(output, retiredKeys, NetworkSecrets::writeKeys);
+        output.writeBoolean(hasCurrentPartners);
     }
 
     static LocalHistory readFrom(ByteBuf input) {
@@ -97,6 +108,7 @@ public record LocalHistory(
                 Binary.readList(input, ByteBuf::readLong).stream()
                         .mapToLong(Long::longValue)
                         .toArray(),
-                Binary.readList(input, NetworkSecrets::readKeys));
+                Binary.readList(input, NetworkSecrets::readKeys),
+                input.readBoolean());
     }
 }
