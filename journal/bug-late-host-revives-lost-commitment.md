@@ -8,7 +8,7 @@ A model found it by reading the fixes of 72a28ff1, and another reproduced it in 
   Other hosts take only its secrets. Its host drops the commitment and its customers together. Hosts whose providers and peers agree merge as before.
 - **Failed attempt.** Dropping the edits in the store only. The tree in memory kept the lost customer, so edits now apply to the stored policy.
 - **A host that returns alone.** The log shows no change of customers, and a recovery lowers the fence on which the in-sync set relies. But only the committer acknowledges such a change,
-  and the log names it. So a standby with a lost commitment is `catching_up` until it has that host's copy, or the operator removes that host or gives a whole policy.
+  and the log names it. So a standby with a lost commitment is `catching_up` until it has that host's copy, or the operator removes that host.
 - **Changes of the same customers.** The lost change had the higher fence, so its edits seemed to include the later ones. Each change now also names a reserved ASN that belongs to its host's position.
   Those entries form a version vector, which 0.3.0 stores and merges as ordinary edits. It serves where [the replica revision](bug-lost-fence-outranks-later-customers.md) cannot order the changes.
 - **Remains.** A host of 0.3.0 merges every copy, and repeats its lost commitment without waiting.

@@ -19,4 +19,10 @@ record InSyncStatus(
             "this host may lack a change of customers, and a host that would have it is unreachable; bring that host"
                     + " back. If it is lost, see 'Every host is behind' in the failover guide, and run 'hopproof policy"
                     + " set' with all three lists");
+
+    static final ProverStatus AWAITING_COMMITTER = new ProverStatus(
+            ProverStatus.State.CATCHING_UP,
+            0,
+            "the log has lost this host's latest epoch, and the committer, which may have a later change, is unreachable;"
+                    + " bring that host back. If it is lost, remove it with 'hopproof standby remove'");
 }

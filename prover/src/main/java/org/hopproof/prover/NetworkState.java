@@ -270,7 +270,7 @@ final class NetworkState {
         if (isOutdated) {
             stopAnswering(State.SECRETS_OUTDATED);
         } else if (mayLackLaterChange(logged)) {
-            stopAnswering(InSyncStatus.OUT_OF_SYNC);
+            stopAnswering(InSyncStatus.AWAITING_COMMITTER);
             return Step.WAIT;
         } else {
             if (areTreesMissing) {
@@ -299,8 +299,7 @@ final class NetworkState {
     private boolean mayLackLaterChange(LoggedNetwork logged) {
         return logged.findLostRow(prover.getNetwork()) != null
                 && prover.lacksCommitterCopy()
-                && !storeRequests.removesHost(Objects.requireNonNull(logged.findCommitter()))
-                && !hasReplacementRequest(logged);
+                && !storeRequests.removesHost(Objects.requireNonNull(logged.findCommitter()));
     }
 
     private State describeOutdated(boolean hasKeys, boolean isHosted) {

@@ -1,12 +1,15 @@
 package org.hopproof.prover;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.hopproof.net.Polling.waitUntil;
 import static org.hopproof.prover.ProverFixture.NONE;
 import static org.hopproof.prover.ProverFixture.asns;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.hopproof.core.policy.Policy;
 import org.hopproof.log.directory.Commands;
@@ -20,7 +23,6 @@ import org.hopproof.prover.store.SecretsRequest;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** After a forced recovery, the only host with the lost commitments returns when the other one has made a change. */
 class LateLostCommitmentTest extends StandbyTestBase {
@@ -110,7 +112,7 @@ class LateLostCommitmentTest extends StandbyTestBase {
     @Test
     void hostThatReturnsAloneDoesNotReplaceALaterChangeOfCustomers() throws IOException {
         returnAlone();
-        assertThat(first.getProver(1).getStatus()).isEqualTo(InSyncStatus.OUT_OF_SYNC);
+        assertThat(first.getProver(1).getStatus()).isEqualTo(InSyncStatus.AWAITING_COMMITTER);
         second.start();
         waitUntilReplicated();
         waitUntil(() -> findDecidingPolicy(first) != null && findDecidingPolicy(second) != null);
@@ -119,13 +121,21 @@ class LateLostCommitmentTest extends StandbyTestBase {
         assertThat(findDecidingPolicy(second)).isEqualTo(withCustomers(8));
     }
 
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void hostThatReturnsAloneGoesOnAfterARemovalOrAWholePolicy(boolean isRemoval) throws IOException {
+    @Test
+    void hostThatReturnsAloneDoesNotCommitItsLostPolicyForAWholePolicy() throws IOException {
         returnAlone();
-        if (isRemoval) {
-            submitRequest(first, SecretsRequest.removeHost(second.fingerprint));
-        }
+        List<Long> loggedState = getLoggedState();
+        CompletableFuture<Integer> result = first.getProver(1).setPolicy(withCustomers(9));
+        result.handle((epoch, failure) -> null).join();
+
+        assertThat(getLoggedState()).isEqualTo(loggedState);
+        assertThatThrownBy(result::join).hasMessageContaining("standby remove");
+    }
+
+    @Test
+    void hostThatReturnsAloneGoesOnAfterARemoval() throws IOException {
+        returnAlone();
+        submitRequest(first, SecretsRequest.removeHost(second.fingerprint));
         first.getProver(1).setPolicy(withCustomers(9)).join();
 
         waitUntil(() -> withCustomers(9).equals(findDecidingPolicy(first)));
@@ -217,7 +227,7 @@ class LateLostCommitmentTest extends StandbyTestBase {
             removal = store.addRequest(1, SecretsRequest.removeHost(third.fingerprint));
         }
         second.start();
-        assertThat(second.getProver(1).getStatus()).isEqualTo(InSyncStatus.OUT_OF_SYNC);
+        assertThat(second.getProver(1).getStatus()).isEqualTo(InSyncStatus.AWAITING_COMMITTER);
         first.start();
         waitUntil(() -> removal.isIncludedIn(first.getProver(1).getNetwork().secrets()));
 

@@ -52,7 +52,7 @@ class LockoutTest extends StandbyTestBase {
         fixture.log.rollBack(recovered);
         second.start();
         // The log names the first host as the committer, so it may have changed the customers since the recovery.
-        assertThat(second.getProver(1).getStatus()).isEqualTo(InSyncStatus.OUT_OF_SYNC);
+        assertThat(second.getProver(1).getStatus()).isEqualTo(InSyncStatus.AWAITING_COMMITTER);
         submitRequest(second, SecretsRequest.removeHost(first.fingerprint));
 
         second.waitForState(1, ProverStatus.State.READY);
