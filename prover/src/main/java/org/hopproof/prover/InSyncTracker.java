@@ -171,8 +171,7 @@ final class InSyncTracker {
             return pollMoveSearch(logged, round) == Result.FOUND;
         }
         // As on a network's only host, a restore stands for the operator's statement that no change followed the
-        // backup.
-        // An unreachable host may be in sync and disprove that, so the operator must remove it first.
+        // backup. An unreachable host may be in sync and disprove that, so the operator must remove it first.
         return search.pollResult(logged, round) == Result.FOUND
                 || (set.isRestored() && set.hosts().contains(round.host()) && search.hasAllReplies());
     }
@@ -184,12 +183,12 @@ final class InSyncTracker {
         InSyncSet set = network.inSyncSet();
         // The backup's set may have grown since under the same fence, which only the other hosts know.
         // Without the former key, the backup must be of a host that was in sync, and it does not say which host it is
-        // of.
+        // of. It is not of a host that its secrets no longer list, since a removed host gets no later secrets.
         boolean hasNoOtherSource =
                 (search.hasAllReplies() && (set.hosts().isEmpty() || formerHosts.wasOnlyHostInSync(network)))
                         || (formerHosts.listHosts(network).isEmpty()
                                 && !prover.hasPartners()
-                                && set.excludedHosts().isEmpty());
+                                && set.excludedHosts().stream().noneMatch(listHosts()::contains));
         return result == Result.NOT_FOUND && hasNoOtherSource && set.fence() >= set.minFence() ? Result.FOUND : result;
     }
 

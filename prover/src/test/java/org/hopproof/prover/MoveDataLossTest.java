@@ -13,7 +13,6 @@ import java.util.concurrent.CompletableFuture;
 import org.hopproof.core.policy.Policy;
 import org.hopproof.log.directory.Directory;
 import org.hopproof.net.FileTrees;
-import org.hopproof.net.KnownIssue;
 import org.hopproof.prover.ProverFixture.TestHost;
 import org.hopproof.prover.replication.MoveFile;
 import org.hopproof.prover.store.Access;
@@ -110,7 +109,6 @@ class MoveDataLossTest extends StandbyTestBase {
     }
 
     @Test
-    @KnownIssue // The backup's set still names the removed host as excluded.
     void moveWithoutTheFormerKeyIgnoresAnExcludedHostThatWasRemoved() throws IOException {
         TestHost third = addStandby();
         third.stop();
