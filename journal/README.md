@@ -102,6 +102,7 @@ the [manual](../docs/README.md) describes the present.
 
 ## Bugs
 
+- [acknowledged-epoch-not-repeated](bug-acknowledged-epoch-not-repeated.md): A host that was killed just after acknowledging an epoch did not repeat it after a forced recovery.
 - [admission-file-has-retired-keys](bug-admission-file-has-retired-keys.md): `admission.json` kept the retired keys after `rotate keys`, and the documented remedy admitted them again.
 - [aggregate-with-own-map](bug-aggregate-with-own-map.md): Leaks stayed in use inside an `as-set` aggregate that no rejection could withdraw.
 - [alerts-miss-conditions](bug-alerts-miss-conditions.md): Two alerts could not fire on their conditions.
@@ -163,6 +164,7 @@ the [manual](../docs/README.md) describes the present.
 - [deferred-request-blocks-removal](bug-deferred-request-blocks-removal.md): A deferred request at an excluded standby blocked the removal of its lost committer.
 - [departed-account-passes-for-current](bug-departed-account-passes-for-current.md): Moving back to a host whose networks had left one after the other refilled the budget of the first.
 - [descriptor-exhaustion](bug-descriptor-exhaustion.md): A few seconds without file descriptors stopped log syncs and replication until a restart.
+- [disk-before-upgrade-ignores-exclusions](bug-disk-before-upgrade-ignores-exclusions.md): A committer on a disk from before its upgrade ignored the exclusions since, and stopped the standby that had a later change.
 - [distant-backup-relay-retried](bug-distant-backup-relay-retried.md): About 1% of the live questions timed out, without any fault, if a prover's second relay was more distant than its first.
 - [earlier-mode-wins](bug-earlier-mode-wins.md): An earlier `enforce` on another host overrode a later acknowledged `report-only`.
 - [early-replica-list](bug-early-replica-list.md): Hosts and the operator abandoned the running voters as soon as a new replica list was published.
@@ -234,6 +236,7 @@ the [manual](../docs/README.md) describes the present.
 - [longer-route-holds-window](bug-longer-route-holds-window.md): A round trip that grew by 35 to 60 ms held lookups at a quarter of their rate until the load paused.
 - [lookup-blocks-api](bug-lookup-blocks-api.md): Four bad look-ups with the router credential blocked the operator's API for minutes.
 - [lossy-datagram-path](bug-lossy-datagram-path.md): A UDP path between relays stayed in use however many datagrams it lost.
+- [lost-fence-outranks-later-customers](bug-lost-fence-outranks-later-customers.md): After a forced recovery, an earlier list of customers or a lost policy replaced a later acknowledged change.
 - [lost-listing](bug-lost-listing.md): After a forced recovery that lost a listing, no member could change its policy.
 - [mass-expiry-before-23-seconds](bug-mass-expiry-before-23-seconds.md): When the refresh of many paths failed at once, verdicts turned `unknown` before 23 s, or outlasted the 30 s.
 - [matching-med-aggregate](bug-matching-med-aggregate.md): In FRR one rejection withdrew an aggregate with `matching-MED-only`.
@@ -288,6 +291,7 @@ the [manual](../docs/README.md) describes the present.
 - [partial-listing](bug-partial-listing.md): `list-asns` past the limit failed, but had permanently listed a part of its ASNs.
 - [pasted-rejection](bug-pasted-rejection.md): BIRD's listing of a rejected prefix was refused as holding two routes.
 - [poisoned-path-exemption](bug-poisoned-path-exemption.md): `enforcement exempt --leaker` did not match the network that an incident names for a poisoned path.
+- [policy-set-commits-lost-policy](bug-policy-set-commits-lost-policy.md): `policy set` at a standby with a lost epoch first committed the lost policy.
 - [pre-vote-deadlock](bug-pre-vote-deadlock.md): Two healthy replicas of three never elected a leader if one had the higher term and the other the longer log.
 - [previous-tokens-outlive-overlap](bug-previous-tokens-outlive-overlap.md): The previous link tokens kept opening sealed answers after their overlap, while no host could commit.
 - [probe-counted-as-miss](bug-probe-counted-as-miss.md): A relay counted a host's probes as lookup misses, so a stall failed `SealedAnswersTest`.
@@ -320,6 +324,7 @@ the [manual](../docs/README.md) describes the present.
 - [removal-refills-share](bug-removal-refills-share.md): A removed standby's share of the charges and disclosures was refilled.
 - [removal-waits-for-unsent-copy](bug-removal-waits-for-unsent-copy.md): `standby remove` and `rotate all` never finished if the other host replied but could not call.
 - [removed-candidate-vote](bug-removed-candidate-vote.md): A replica whose log had removed it from the voters counted its own vote, and could lead without a majority.
+- [removed-host-stops-network-move](bug-removed-host-stops-network-move.md): `move --as` from a current backup stayed `catching_up` if a failed host had been removed before the backup.
 - [removed-host-takes-over](bug-removed-host-takes-over.md): After a successful `standby remove`, the removed host could evict the host that should stay.
 - [removed-host-wins-readmission](bug-removed-host-wins-readmission.md): A standby that a host of 0.3.0 had removed took the network at a second admission.
 - [repeated-change-skips-epoch](bug-repeated-change-skips-epoch.md): After a failed change of customers was repeated at a standby, a partitioned host kept the other list.
@@ -339,6 +344,7 @@ the [manual](../docs/README.md) describes the present.
 - [restore-fails-on-unreadable-ledger](bug-restore-fails-on-unreadable-ledger.md): `restore --replace` failed if reads of the ledger failed.
 - [restore-keeps-outdated-files](bug-restore-keeps-outdated-files.md): `restore --replace` kept outdated profiles and an outdated ledger.
 - [restore-omits-admission-request](bug-restore-omits-admission-request.md): A revoked network that was restored on an empty machine had no `admission.json`.
+- [restored-backup-stops-current-host](bug-restored-backup-stops-current-host.md): A restored host trusted an outdated backup in a partition, and stopped the host that had the later change.
 - [restored-committer-stays-behind](bug-restored-committer-stays-behind.md): A current backup of a network with standbys restored to `catching_up`.
 - [returning-host-refuses-new-partner](bug-returning-host-refuses-new-partner.md): A returning host never caught up from a host that was added in its absence.
 - [returning-network-enforces](bug-returning-network-enforces.md): `move --as` back to a former host turned report-only into enforce, unnoticed.
@@ -386,6 +392,7 @@ the [manual](../docs/README.md) describes the present.
 - [test-port-races](bug-test-port-races.md): Five test classes bound a port that they had probed and released, so another socket could take it.
 - [tests-fail-on-stalls](bug-tests-fail-on-stalls.md): A stalled process failed `SealedAnswersTest`, `BenchTest` and `StandbyLabTest` without a product bug.
 - [third-host-refills-share](bug-third-host-refills-share.md): Adding a third host refilled one charge.
+- [third-host-removal-revives-lost-policy](bug-third-host-removal-revives-lost-policy.md): `standby remove` of a third host at a standby with a lost epoch committed half of the lost policy.
 - [token-export-wrong-neighbors](bug-token-export-wrong-neighbors.md): `tokens export` replaced the routers' file with no tokens, or with those of a change that had failed.
 - [token-rotation-waits-twice](bug-token-rotation-waits-twice.md): With a standby whose disk hung, a sealing network's token rotation failed and still applied.
 - [token-search-livelock](bug-token-search-livelock.md): After a hub revoked its tokens, leaks that carried its new tokens stayed unproven.

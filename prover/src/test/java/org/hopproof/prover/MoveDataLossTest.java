@@ -13,6 +13,7 @@ import java.util.concurrent.CompletableFuture;
 import org.hopproof.core.policy.Policy;
 import org.hopproof.log.directory.Directory;
 import org.hopproof.net.FileTrees;
+import org.hopproof.net.KnownIssue;
 import org.hopproof.prover.ProverFixture.TestHost;
 import org.hopproof.prover.replication.MoveFile;
 import org.hopproof.prover.store.Access;
@@ -122,6 +123,23 @@ class MoveDataLossTest extends StandbyTestBase {
 
         assertThat(moved.getProver(1).getStatus()).isNotEqualTo(InSyncStatus.OUT_OF_SYNC);
         waitUntilMoved(withCustomers(8, 9));
+    }
+
+    @Test
+    @KnownIssue // Two starts raise the fence as much as an exclusion does.
+    void moveWithoutTheFormerKeyProceedsAfterTwoStartsOfTheCommitter() throws IOException {
+        Files.delete(moved.dataDirectory.resolve("replaced-host.pem"));
+        updateStore(moved, network -> first.getProver(1).getNetwork());
+        for (int startCount = 0; startCount < 2; startCount++) {
+            int fence = getLoggedFence();
+            first.stop();
+            first.start();
+            waitUntil(() -> getLoggedFence() >= fence + 2);
+            waitUntilReplicated();
+        }
+        moved.start();
+
+        assertThat(moved.getProver(1).getStatus()).isNotEqualTo(InSyncStatus.OUT_OF_SYNC);
     }
 
     /** A host of version 0.3.0 binds itself again unless its secrets are outdated. */
