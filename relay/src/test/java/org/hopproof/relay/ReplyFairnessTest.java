@@ -3,14 +3,22 @@ package org.hopproof.relay;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.hopproof.net.Polling.waitUntil;
 
+import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
+import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
+import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.hopproof.log.directory.HostRoute;
+import org.hopproof.net.Address;
 import org.hopproof.net.Identity;
 import org.hopproof.net.Transport;
 import org.hopproof.relay.link.Frames;
+import org.hopproof.relay.link.Link;
 import org.hopproof.relay.link.QueueBudget;
+import org.hopproof.relay.link.Timing;
 import org.junit.jupiter.api.Test;
 
 /** A prover on relay 0 replies to two queriers on relay 1. */
@@ -20,14 +28,42 @@ class ReplyFairnessTest {
     private static final int FLOODER = 1;
     private static final int OTHER_QUERIER = 2;
 
+    /** Feeds pongs to its links, so that {@link Timing#LINK_TIMEOUT_MILLIS} does not close one whose other end is blocked. */
+    private static final class KeepAliveTransport extends Transport {
+        KeepAliveTransport() {
+            super("test", 2, (target, pipeline) -> schedulePongs(pipeline.channel()));
+        }
+
+        @Override
+        public Channel listen(Address address, Consumer<Channel> initializer) throws IOException {
+            return super.listen(address, initializer.andThen(KeepAliveTransport::schedulePongs));
+        }
+
+        private static void schedulePongs(Channel channel) {
+            Future<?> task = channel.eventLoop()
+                    .scheduleWithFixedDelay(() -> injectPong(channel), 0, Timing.TICK_MILLIS, TimeUnit.MILLISECONDS);
+            channel.closeFuture().addListener(closed -> task.cancel(false));
+        }
+
+        private static void injectPong(Channel channel) {
+            Link link = channel.pipeline().get(Link.class);
+            if (link != null && link.isReady()) {
+                int nowMicros = (int) (channel.eventLoop().ticker().nanoTime() / 1_000);
+                channel.pipeline()
+                        .context(LengthFieldBasedFrameDecoder.class)
+                        .fireChannelRead(Frames.createHeader(Frames.PONG).setInt(Frames.SOURCE_HOST, nowMicros));
+            }
+        }
+    }
+
     /** Relay 1 stops reading, which congests the link between the relays. */
     @Test
     void repliesToAFlooderDisplaceNoReplyToAnotherQuerier() throws Exception {
         CompletableFuture<Void> resumed = new CompletableFuture<>();
-        try (Transport transport = new Transport("test", 2, Transport.Interceptor.NONE);
+        try (Transport transport = new KeepAliveTransport();
                 Transport remoteTransport = new Transport("test-remote", 1, Transport.Interceptor.NONE);
                 RelayNetwork network = new RelayNetwork()) {
-            Relay relay = network.addRelay(transport, new QueueBudget(4 << 20));
+            Relay relay = network.addRelay(transport, new QueueBudget(4 << 20), Integer.MAX_VALUE);
             network.addRelay(remoteTransport, QueueBudget.createDefault(), Integer.MAX_VALUE);
             RawHost prover = connectMember(transport, network, 0);
             connectMember(transport, network, 1);
