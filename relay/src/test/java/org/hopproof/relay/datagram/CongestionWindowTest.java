@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayDeque;
 import java.util.Random;
+import org.hopproof.net.KnownIssue;
 import org.hopproof.relay.link.Timing;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -119,6 +120,13 @@ class CongestionWindowTest {
                     .as("the datagrams of second %d", second)
                     .isPositive();
         }
+    }
+
+    /** On a line that loses 10% of all packets, TCP does worse than the parity. */
+    @Test
+    @KnownIssue
+    void lossOfTenPercentNeverSuspendsThePath() {
+        lossThatTheParityRepairsNeverSuspendsThePath(0.1);
     }
 
     @Test
