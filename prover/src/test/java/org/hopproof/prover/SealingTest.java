@@ -210,11 +210,12 @@ class SealingTest extends ProverTestBase implements BundlePublisher {
         int entryCount = buildBundle().getEntryCount();
         prover.getBudget().rotateTokenKey(Duration.ofDays(1)).join();
 
-        assertThat(buildBundle().getEntryCount()).isEqualTo(entryCount);
+        assertThat(listSealedAnswers(buildBundle())).hasSize(entryCount).doesNotHaveDuplicates();
         assertThat(listSealedAnswers(Bundle.fromBytes(expiringBuilders
                         .get(HexFormat.of().formatHex(getRoot()))
                         .get())))
                 .hasSize(entryCount)
+                .doesNotHaveDuplicates()
                 .doesNotContainAnyElementsOf(listSealedAnswers(buildBundle()));
     }
 
