@@ -155,6 +155,10 @@ final class HttpFixture implements AutoCloseable {
                 result -> !result.path("verdict").asText().equals("unknown"));
     }
 
+    LeakTracker getLeakTracker() {
+        return leaks;
+    }
+
     String getUrl() {
         return "http://" + server.getAddress();
     }

@@ -10,7 +10,9 @@ import static org.hopproof.net.Polling.waitUntil;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.BufferedReader;
+import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.hopproof.core.path.LinkTokens;
@@ -20,6 +22,7 @@ import org.hopproof.formats.text.PolicyChange;
 import org.hopproof.formats.text.PolicyList;
 import org.hopproof.http.leak.LeakEventLog;
 import org.hopproof.net.Json;
+import org.hopproof.net.KnownIssue;
 import org.hopproof.verifier.VerifierSession;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -112,6 +115,30 @@ class HttpLeakTest extends HttpTestBase {
                 .hasSize(2);
         assertThat(client.get("leaks?leaker=" + LEAKER, JsonNode.class).path("routes"))
                 .isEmpty();
+    }
+
+    /** A subscriber blocks the tracker's thread, as a write to a hung disk does. */
+    @Test
+    @KnownIssue
+    void evidenceOfAValidPathDoesNotWaitForTheLeakTracker() throws Exception {
+        fixture.awaitVerdict(VALID_PATH);
+        CompletableFuture<Void> blocked = new CompletableFuture<>();
+        CompletableFuture<Void> resumed = new CompletableFuture<>();
+        fixture.getLeakTracker().getEvents().addSubscriber(() -> {
+            blocked.complete(null);
+            resumed.join();
+        });
+        try {
+            announceLeaks(1);
+            waitUntil(blocked::isDone);
+            long startNanos = System.nanoTime();
+
+            fixture.sendAsOperator("GET", "verify?evidence=true&path=" + VALID_PATH, "");
+
+            assertThat(Duration.ofNanos(System.nanoTime() - startNanos)).isLessThan(Duration.ofSeconds(2));
+        } finally {
+            resumed.complete(null);
+        }
     }
 
     @Test

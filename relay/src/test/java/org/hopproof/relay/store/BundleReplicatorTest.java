@@ -9,6 +9,7 @@ import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.hopproof.log.directory.NetworkKeys;
+import org.hopproof.net.KnownIssue;
 import org.hopproof.relay.bundle.Bundle;
 import org.hopproof.relay.bundle.BundleFrames;
 import org.hopproof.relay.link.Timing;
@@ -103,6 +104,27 @@ class BundleReplicatorTest {
         Node node = relays.addRelay(0, CAPACITY_BYTES);
 
         relays.advanceUntil(() -> hasBundle(node, expiring));
+    }
+
+    /** The bundle of epoch 1 holds the small relay's spare memory until its retention ends. */
+    @Test
+    @KnownIssue
+    void refusedExpiringBundleIsFetchedOnceMemoryIsFree() {
+        relays.addRelay(0, CAPACITY_BYTES);
+        Node smallNode = relays.addRelay(0, 2 * 32 * (16 + Member.SEALED_LENGTH));
+        Member member = relays.addMember(0);
+        waitUntilSpread(List.of(publishEpoch(member, 0, 1, 32)));
+        Bundle main = publishEpoch(member, 0, 2, 32);
+        waitUntilSpread(List.of(main));
+        Bundle expiring = member.createExpiringBundle(2, 32, Long.MAX_VALUE);
+        relays.offerBundle(0, expiring);
+        relays.advanceUntil(() -> hasBundle(relays.nodes.get(0), expiring));
+
+        relays.advanceMillis(180_000);
+
+        assertThat(hasBundle(smallNode, expiring))
+                .as("the expiring bundle is held, with %d bytes in use", smallNode.store.quota.getUsedBytes())
+                .isTrue();
     }
 
     @Test
