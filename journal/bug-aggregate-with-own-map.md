@@ -8,6 +8,6 @@ A model found it while testing 74dbd1ee on FRR 8.4.4 and 10.3. It was in no rele
 because withdrawing a rejection also withdraws the evidence.
 
 **Cost.** A map that replaces only the large communities can pass the test, and the session's first rejection inside then withdraws the aggregate briefly.
-One with `set community none` fails it, and keeps its leaks until it calls `HOPPROOF-AGGREGATE`.
+A map [with `set community none`](bug-aggregate-with-cleared-communities.md), or one [added later](bug-aggregate-map-added-later.md), is not exempt.
 
 **Tests:** `AggregateTest.anAggregateWithReplacedCommunitiesKeepsNoLeakUntilItInheritsFromARejection` and `anAggregateWithItsRoutesNeighborKeepsItsLeak`.

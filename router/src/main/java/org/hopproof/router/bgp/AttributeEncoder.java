@@ -76,6 +76,7 @@ final class AttributeEncoder {
     /** Returns whether a router of the network has formed {@code route} from other routes, whose ASNs its path lists. */
     boolean isOwnAggregate(PathAttributes attributes, Update route) {
         return RouterCommunities.hasProperty(route, asn, RouterCommunities.AGGREGATE_PROPERTY)
+                || RouterCommunities.hasProperty(route, asn, RouterCommunities.EXPORTED_AGGREGATE_PROPERTY)
                 || (attributes.contains(AttributeType.AGGREGATOR)
                         && RouterCommunities.hasProperty(route, asn, RouterCommunities.ORIGINATED_PROPERTY)
                         && attributes.getValue(AttributeType.AGGREGATOR, value).readInt() == asn);

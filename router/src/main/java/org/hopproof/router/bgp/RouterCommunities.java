@@ -29,6 +29,9 @@ public final class RouterCommunities {
     /** The route's global IPv6 next hop is outside the subnets of FRR's eBGP links. */
     static final int OFF_LINK_PROPERTY = 9;
 
+    /** Replaces {@link #AGGREGATE_PROPERTY} on iBGP export. An aggregate without the route map can inherit it. */
+    static final int EXPORTED_AGGREGATE_PROPERTY = 11;
+
     /**
      * The properties above this one, up to twice its value, name the next hop alias of an iBGP session. Unlike {@link
      * #ALIAS_FUNCTION} they are set by no configuration that passes them on to another router.

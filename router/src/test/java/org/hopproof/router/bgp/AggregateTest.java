@@ -3,6 +3,7 @@ package org.hopproof.router.bgp;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.hopproof.formats.bgp.TestMessages.*;
 
+import org.hopproof.net.KnownIssue;
 import org.hopproof.router.enforcement.RejectedRoute.Action;
 import org.junit.jupiter.api.Test;
 
@@ -85,6 +86,57 @@ class AggregateTest extends BgpSessionTestBase {
     @Test
     void anAggregateWithItsRoutesNeighborKeepsItsLeak() {
         String communities = encodeAttribute(0xC0, 8, encodeInts(100)) + encodeCommunities(ASN, 9235, 7, ASN, 7909, 8);
+        assertThat(exchange(router, encodeAggregate(1, COVERING_PREFIX, communities) + LEAK))
+                .isEmpty();
+    }
+
+    @Test
+    @KnownIssue
+    void anAggregateWhoseCommunitiesAreReplacedLaterKeepsNoLeak() {
+        String community = encodeAttribute(0xC0, 8, encodeInts(100));
+        router.send(encodeAggregate(1, COVERING_PREFIX, encodeCommunities(ASN, 9235, 7, ASN, 7909, 8)));
+        assertThat(exchange(router, encodeAggregate(1, COVERING_PREFIX, community + ORIGINATED) + LEAK))
+                .containsExactly(REJECTION);
+    }
+
+    @Test
+    @KnownIssue
+    void anAggregateWithClearedCommunitiesKeepsNoLeak() {
+        String communities = encodeCommunities(ASN, 9234, 3, ASN, 7909, 8);
+        assertThat(exchange(router, encodeAggregate(1, COVERING_PREFIX, communities) + LEAK))
+                .containsExactly(REJECTION);
+    }
+
+    /** The aggregate's own map has replaced the large communities, so HOPPROOF-AGGREGATE leaves local-AS. */
+    @Test
+    @KnownIssue
+    void anAggregateWithTheRouteMapThatInheritsFromARejectionKeepsItsLeak() {
+        String marks = encodeCommunities(ASN, 7909, 7, ASN, 7909, 8);
+        router.send(encodeAggregate(1, COVERING_PREFIX, marks));
+        exchange(router, LEAK);
+        String localAs = encodeAttribute(0xC0, 8, encodeInts(0xFFFFFF03));
+        exchange(router, encodeAggregate(1, COVERING_PREFIX, localAs + marks));
+        assertThat(listActions()).containsExactly(Action.WOULD_REJECT);
+    }
+
+    @Test
+    void anotherRoutersAggregateWithAForeignAggregatorIsNotVerified() {
+        router.send(encodeUpdate(
+                "",
+                ORIGIN
+                        + encodeAttribute(0x40, 2, encodeSegment(1, 7, 8))
+                        + encodeAttribute(0x40, 3, "0a000002")
+                        + encodeAttribute(0xC0, 7, encodeInts(64999, 0x0A000002))
+                        + REFLECTION
+                        + encodeCommunities(ASN, 7909, 8, ASN, 7909, 11),
+                encodeInts(1) + COVERING_PREFIX));
+        assertThat(verifier.announcements).isEmpty();
+        assertThat(exchange(router, LEAK)).containsExactly(REJECTION);
+    }
+
+    @Test
+    void anAggregateThatInheritsAnotherRoutersMarkKeepsItsLeak() {
+        String communities = encodeCommunities(ASN, 7909, 8, ASN, 7909, 11);
         assertThat(exchange(router, encodeAggregate(1, COVERING_PREFIX, communities) + LEAK))
                 .isEmpty();
     }
