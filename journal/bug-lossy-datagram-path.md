@@ -8,6 +8,6 @@ The journal listed it at 72a28ff1. In a simulated path with 15% loss, the window
 
 **Failed attempt.** Suspending at any such congestion [gave up paths that the parity repairs](bug-light-loss-suspends-datagrams.md).
 
-**Cost.** If TCP loses as much, its retransmissions make those messages late, where the parity would have repaired some. Not measured.
+**Cost.** It also gave up paths [where TCP lost as much](bug-suspension-ignores-tcp-loss.md), which is fixed.
 
 **Test.** `CongestionWindowTest.lossThatNoWindowEndsSuspendsThePathUntilItsNextTrial`.

@@ -3,13 +3,15 @@ package org.hopproof.relay.datagram;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.Arrays;
 import java.util.concurrent.TimeUnit;
+import org.hopproof.relay.link.RoundTripEstimator;
 import org.hopproof.relay.link.Timing;
 
 /**
  * Limits the unacknowledged datagrams of one path, and numbers them. Unlike TCP's window it starts large and ignores
  * the few losses that the parity repairs. It halves, once in a round trip, when over 2% are lost, and admits nothing
  * while the other end does not acknowledge. Loss that persists at the minimum size is no congestion of its own making, and
- * suspends the path if it exceeds what the parity repairs. Not thread-safe.
+ * suspends the path if it exceeds what the parity repairs. A suspension has no effect while the TCP connection, which
+ * would take the frames, loses packets too. Not thread-safe.
  */
 final class CongestionWindow {
     static final int MIN_SIZE = 4;
@@ -24,6 +26,9 @@ final class CongestionWindow {
     /** The parity repairs one loss in about 10. This many among {@link #SAMPLE_SIZE} datagrams are clearly more. */
     private static final int UNREPAIRABLE_LOSS_COUNT = 24;
 
+    /** This many late pongs among the last 32 mark the connection as lossy. A loss of 10% each way delays about 6. */
+    private static final int LOSSY_LATE_PONG_COUNT = 2;
+
     /** After the first congestion, the window grows by this fraction in a round trip. Before it, it doubles. */
     private static final double GROWTH_AFTER_LOSS = 1.0 / 16;
 
@@ -32,6 +37,11 @@ final class CongestionWindow {
 
     /** The bytes of this round trip, by a hash of the flow. */
     private final int[] flowBytes = new int[64];
+
+    private final RoundTripEstimator connectionRoundTrip = new RoundTripEstimator();
+
+    /** One bit for each of the last 32 pongs, set if it was late. */
+    private int latePongBits;
 
     private double size = INITIAL_SIZE;
     private double growth = 1;
@@ -70,7 +80,8 @@ final class CongestionWindow {
         int bucket = HashCommon.mix(flowId) & (flowBytes.length - 1);
         boolean exceedsShare = flowBytes[bucket] > size * Datagrams.MAX_FRAGMENT_LENGTH / FLOW_SHARE_DIVISOR;
         isSuspended &= nowNanos - suspensionEndNanos < 0;
-        if (isSuspended || usedCount >= (exceedsShare ? size / 2 : size) || !isReachable(nowNanos)) {
+        boolean prefersConnection = isSuspended && Integer.bitCount(latePongBits) < LOSSY_LATE_PONG_COUNT;
+        if (prefersConnection || usedCount >= (exceedsShare ? size / 2 : size) || !isReachable(nowNanos)) {
             return false;
         }
         flowBytes[bucket] += length;
@@ -128,6 +139,12 @@ final class CongestionWindow {
                 beginSample(sequence);
             }
         }
+    }
+
+    /** Takes the round trip of a ping on the connection. A retransmission at least doubles it. */
+    void recordConnectionRoundTrip(int millis) {
+        connectionRoundTrip.addSample(millis);
+        latePongBits = (latePongBits << 1) | (millis > 2 * connectionRoundTrip.getMillis() ? 1 : 0);
     }
 
     private void updateLossRate() {

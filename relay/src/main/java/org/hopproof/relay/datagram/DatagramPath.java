@@ -105,6 +105,10 @@ final class DatagramPath extends SimpleChannelInboundHandler<DatagramPacket> {
         isEnabled = newValue;
     }
 
+    synchronized void recordConnectionRoundTrip(int millis) {
+        window.recordConnectionRoundTrip(millis);
+    }
+
     /** Returns false if the caller must send {@code frame} on the connection. Otherwise it keeps a copy. */
     boolean offerFrame(int flowId, ByteBuf frame) {
         if (!isEnabled) {

@@ -55,6 +55,10 @@ public final class DatagramRoute {
 
     /** Returns the frame that the initiator must send if this round trip changes the decision, or null. */
     public @Nullable ByteBuf recordRoundTrip(int millis) {
+        DatagramPath current = path;
+        if (current != null) {
+            current.recordConnectionRoundTrip(millis);
+        }
         missingSampleCount =
                 millis < context.minRoundTripMillis ? CHANGE_SAMPLE_COUNT : Math.max(0, missingSampleCount - 1);
         if (dialedAddress == null || isEnabled == (missingSampleCount == 0)) {

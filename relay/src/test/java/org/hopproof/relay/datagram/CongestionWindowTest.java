@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayDeque;
 import java.util.Random;
-import org.hopproof.net.KnownIssue;
 import org.hopproof.relay.link.Timing;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -122,11 +121,34 @@ class CongestionWindowTest {
         }
     }
 
-    /** On a line that loses 10% of all packets, TCP does worse than the parity. */
+    /** Simulates seconds with one pong each, of which every {@code latePongInterval}th is late. Returns those without a datagram. */
+    private int countSuspendedSeconds(int seconds, double lossProbability, int latePongInterval) {
+        int suspendedCount = 0;
+        for (int second = 1; second <= seconds; second++) {
+            exchangeProbe();
+            window.recordConnectionRoundTrip(ROUND_TRIP_MILLIS + (second % latePongInterval == 0 ? 200 : second % 7));
+            if (simulatePath(1_000, 2, 100, lossProbability) == 0) {
+                suspendedCount++;
+            }
+        }
+        return suspendedCount;
+    }
+
+    @ParameterizedTest
+    @ValueSource(doubles = {0.1, 0.15})
+    void pathStaysInUseWhileTheConnectionLosesPacketsToo(double lossProbability) {
+        countSuspendedSeconds(10, lossProbability, 5);
+        assertThat(countSuspendedSeconds(600, lossProbability, 5)).isZero();
+    }
+
     @Test
-    @KnownIssue
-    void lossOfTenPercentNeverSuspendsThePath() {
-        lossThatTheParityRepairsNeverSuspendsThePath(0.1);
+    void suspensionFollowsTheConnectionsLoss() {
+        assertThat(countSuspendedSeconds(10, 0.3, Integer.MAX_VALUE)).isPositive();
+        countSuspendedSeconds(4, 0.3, 2);
+        assertThat(countSuspendedSeconds(10, 0.3, 5)).isZero();
+
+        countSuspendedSeconds(32, 0.3, Integer.MAX_VALUE);
+        assertThat(countSuspendedSeconds(200, 0.3, 40)).isGreaterThan(170);
     }
 
     @Test
