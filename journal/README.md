@@ -104,6 +104,10 @@ the [manual](../docs/README.md) describes the present.
 
 - [acknowledged-epoch-not-repeated](bug-acknowledged-epoch-not-repeated.md): A host that was killed just after acknowledging an epoch did not repeat it after a forced recovery.
 - [admission-file-has-retired-keys](bug-admission-file-has-retired-keys.md): `admission.json` kept the retired keys after `rotate keys`, and the documented remedy admitted them again.
+- [aggregate-map-added-later](bug-aggregate-map-added-later.md): An `as-set` aggregate keeps its leaks if it gets a map that replaces its communities during a session.
+- [aggregate-map-called-last](bug-aggregate-map-called-last.md): Following the advice to call `HOPPROOF-AGGREGATE` last could let one leak withdraw the aggregate.
+- [aggregate-with-cleared-communities](bug-aggregate-with-cleared-communities.md): An `as-set` aggregate whose own map has `set community none` keeps its leaks.
+- [aggregate-with-foreign-aggregator](bug-aggregate-with-foreign-aggregator.md): Other routers rejected an aggregate with `HOPPROOF-AGGREGATE` whose AGGREGATOR had another ASN.
 - [aggregate-with-own-map](bug-aggregate-with-own-map.md): Leaks stayed in use inside an `as-set` aggregate that no rejection could withdraw.
 - [alerts-miss-conditions](bug-alerts-miss-conditions.md): Two alerts could not fire on their conditions.
 - [answer-token-outlives-key](bug-answer-token-outlives-key.md): An old link token kept proving a peering after its overlap, through an answer token.
@@ -181,6 +185,7 @@ the [manual](../docs/README.md) describes the present.
 - [epoch-prolongs-own-change](bug-epoch-prolongs-own-change.md): A verdict that the verifier's own change had outdated could stand for another network's 23 s.
 - [even-voter-quorum](bug-even-voter-quorum.md): Four voters committed on two, so growing from three replicas to five could lose an acknowledged commitment.
 - [evidence-misses-prepended-path](bug-evidence-misses-prepended-path.md): A request for a listed leak's evidence missed its link tokens if the path had prepends.
+- [evidence-waits-for-hung-disk](bug-evidence-waits-for-hung-disk.md): With a hung disk, each `verify?evidence=true` without communities takes 2 s.
 - [exemption-test-deadline](bug-exemption-test-deadline.md): A test had to observe every router within an exemption of 20 s.
 - [failed-change-returns-after-rejoin](bug-failed-change-returns-after-rejoin.md): A failed change replaced a later acknowledged policy when the committer rejoined from an empty disk.
 - [failed-customer-change-returns](bug-failed-customer-change-returns.md): A failed change of customers could apply after a later acknowledged change.
@@ -313,6 +318,7 @@ the [manual](../docs/README.md) describes the present.
 - [recovery-splits-change](bug-recovery-splits-change.md): A forced recovery undid the providers of an acknowledged change, and kept its customers.
 - [recovery-stops-intact-network](bug-recovery-stops-intact-network.md): A forced recovery that lost two epochs, or a key rotation, stopped a network whose disk was intact.
 - [recovery-undoes-first-sealing-change](bug-recovery-undoes-first-sealing-change.md): A forced recovery undid `sealing disable` of a network that had never changed the policy of `init --policy`.
+- [refused-expiring-bundle-not-fetched](bug-refused-expiring-bundle-not-fetched.md): A relay does not fetch the previous tokens' answers that it once refused, though it has spare memory again.
 - [refused-route-never-verified](bug-refused-route-never-verified.md): A router's route that was refused at the limit of watched routes was never verified again (partly open).
 - [refused-routes-close-session](bug-refused-routes-close-session.md): Past the limit of watched routes, a BMP session was closed again and again.
 - [rejection-announced](bug-rejection-announced.md): FRR announced a rejection inside an `as-set` aggregate as the network's own route.
@@ -387,6 +393,7 @@ the [manual](../docs/README.md) describes the present.
 - [suggest-route-server-peers](bug-suggest-route-server-peers.md): `policy suggest` made each peer behind a transparent route server a provider.
 - [summary-only-leak](bug-summary-only-leak.md): In FRR a leak inside a `summary-only` aggregate was neither rejected nor listed.
 - [suppress-fib-pending](bug-suppress-fib-pending.md): With FRR's `bgp suppress-fib-pending`, a rejection outlasted its leak (partly open).
+- [suspension-ignores-tcp-loss](bug-suspension-ignores-tcp-loss.md): At 10% loss, relays gave up UDP for a TCP connection that lost as much.
 - [tab-before-weight](bug-tab-before-weight.md): A tab before a table's weight made the weight the path's first AS.
 - [takeover-voids-acknowledged-customer](bug-takeover-voids-acknowledged-customer.md): A concurrent change at a standby deleted an acknowledged customer.
 - [test-port-races](bug-test-port-races.md): Five test classes bound a port that they had probed and released, so another socket could take it.
