@@ -156,6 +156,31 @@ class MoveFileTest extends StandbyTestBase {
     }
 
     @Test
+    void modeFromBeforeTheEndOfTheMoveDoesNotHideAFailedSecondFetch() throws IOException {
+        TestHost moved = prepareMove();
+        LegacyHost legacyHost = new LegacyHost(first.getProver(1).getNetwork());
+        first.stop();
+        second.stop();
+        new SharedSettings(moved.dataDirectory, Clock.SYSTEM).markLost(List.of(1));
+        configureReplication(moved);
+        SharedSettings settings = moved.replication.sharedSettings();
+        settings.confirmValues(1, Set.of("mode"), values -> values.put("mode", "enforce"));
+        assertThat(settings.isLost(1)).isFalse();
+        try (Transport transport = new Transport("legacy", 1, Transport.Interceptor.NONE)) {
+            RpcServer.listen(
+                    transport,
+                    transport.getNextEventLoop(),
+                    getRecord(first).address(),
+                    first.replication.identity(),
+                    client -> legacyHost);
+            moved.start();
+
+            waitUntil(() -> settings.isLost(1));
+            assertThat(getLogged().isOutdated(legacyHost.network)).isTrue();
+        }
+    }
+
+    @Test
     void getsTheSettingsOfAHostThatWasDownAtTheStart() throws IOException {
         TestHost moved = prepareMove();
         second.stop();

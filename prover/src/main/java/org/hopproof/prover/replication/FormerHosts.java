@@ -67,6 +67,7 @@ public final class FormerHosts implements AutoCloseable {
      */
     public void scheduleSettingsFetch(Replicator.Settings replication, Supplier<List<StoredNetwork>> movedNetworks) {
         moveEnd.thenAccept(identity -> startSettingsThread(() -> {
+            replication.sharedSettings().clearAcceptedLosses();
             try {
                 MoveFile.fetchFinalSettings(
                         identity, movedNetworks.get(), replication.interceptor(), replication.sharedSettings());

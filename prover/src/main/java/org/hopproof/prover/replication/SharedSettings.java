@@ -119,8 +119,8 @@ public final class SharedSettings {
     /** The networks that may lack a change of which the log shows nothing. */
     private volatile Set<Integer> lostAsns = Set.of();
 
-    /** The networks whose lost values the operator has accepted since this process started. */
-    private final Set<Integer> acceptedAsns = new HashSet<>();
+    /** The networks whose lost values the operator has accepted since this process started or its move ended. */
+    private final Set<Integer> acceptedAsns = ConcurrentHashMap.newKeySet();
 
     private volatile long generation;
     private long observedMillis;
@@ -365,6 +365,11 @@ public final class SharedSettings {
         lostAsns = Stream.concat(lostAsns.stream(), asns.stream()).collect(Collectors.toSet());
         notifyListeners(asns);
         saveState(Map.of(), generation, lostAsns);
+    }
+
+    /** Call it when a move ends: an earlier acceptance does not cover the former hosts' later changes. Never blocks. */
+    void clearAcceptedLosses() {
+        acceptedAsns.clear();
     }
 
     /** Like {@link #markLost}, but does not repeat a loss that the operator has accepted in {@link #confirmValues}. */
