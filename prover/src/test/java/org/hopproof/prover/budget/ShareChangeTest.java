@@ -22,6 +22,7 @@ import java.util.Set;
 import java.util.stream.IntStream;
 import org.hopproof.net.FileTrees;
 import org.hopproof.net.Fingerprint;
+import org.hopproof.net.KnownIssue;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -128,20 +129,13 @@ class ShareChangeTest {
             hosts.get(1).sendQuestion(QUERIER + index, CHARGEABLE[index]);
         }
         hosts.get(0).group.mergeFreeSubjects(exportLedger(hosts.get(1))).join();
-        LedgerFiles.Content content = LedgerExport.decode(exportLedger(hosts.get(0)), 0);
-        List<LedgerEntry> entriesWithoutShare = content.entries().stream()
-                .map(entry -> entry.type() == LedgerEntry.EntryType.RESET
-                        ? new LedgerEntry(entry.type(), entry.network(), 0, 0, entry.timeMillis())
-                        : entry)
-                .toList();
+        byte[] legacyLedger = exportLegacyLedger(hosts.get(0));
         BudgetFixture replacement = addLostHost();
         removeHost(1);
 
         replacement
                 .group
-                .inheritLedger(
-                        assignedHosts.get(replacement).get(0),
-                        LedgerExport.encode(new LedgerFiles.Content(0, content.checkpoint(), entriesWithoutShare)))
+                .inheritLedger(assignedHosts.get(replacement).get(0), legacyLedger)
                 .join();
 
         assertThat(replacement.getStatus()).isNotEqualTo(BudgetReport.Status.LEDGER_LOST);
@@ -150,6 +144,22 @@ class ShareChangeTest {
                                 .sendQuestion(QUERIER + index, CHARGEABLE[index])
                                 .isAnswered()))
                 .hasSize(4 - removedHostChargeCount);
+    }
+
+    @Test
+    @KnownIssue // The removal discards the snapshot of version 0.3.0, and nothing requests another.
+    void aReplacementBesideVersion030InheritsIfItJoinsBeforeTheRemoval() throws IOException {
+        addHosts(2);
+        byte[] legacyLedger = exportLegacyLedger(hosts.get(0));
+        BudgetFixture replacement = addLostHost();
+        replacement
+                .group
+                .inheritLedger(assignedHosts.get(replacement).get(0), legacyLedger)
+                .join();
+
+        removeHost(1);
+
+        assertThat(replacement.getStatus()).isNotEqualTo(BudgetReport.Status.LEDGER_LOST);
     }
 
     @Test
@@ -424,6 +434,17 @@ class ShareChangeTest {
 
     private static byte[] exportLedger(BudgetFixture host) {
         return host.group.exportLedger(asn -> true);
+    }
+
+    /** Returns the ledger of {@code host} without its share, as version 0.3.0 exports it. */
+    private static byte[] exportLegacyLedger(BudgetFixture host) {
+        LedgerFiles.Content content = LedgerExport.decode(exportLedger(host), 0);
+        List<LedgerEntry> entriesWithoutShare = content.entries().stream()
+                .map(entry -> entry.type() == LedgerEntry.EntryType.RESET
+                        ? new LedgerEntry(entry.type(), entry.network(), 0, 0, entry.timeMillis())
+                        : entry)
+                .toList();
+        return LedgerExport.encode(new LedgerFiles.Content(0, content.checkpoint(), entriesWithoutShare));
     }
 
     private static void restartWithoutLedger(BudgetFixture host) throws IOException {

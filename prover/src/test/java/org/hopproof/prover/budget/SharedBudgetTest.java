@@ -15,6 +15,8 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.hopproof.core.BadInputException;
+import org.hopproof.net.Fingerprint;
+import org.hopproof.net.KnownIssue;
 import org.hopproof.transport.Refusal;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -138,6 +140,23 @@ class SharedBudgetTest extends BudgetTestBase {
         standby.budget.setShare(1, 3);
         standby.spendBudget();
         fixture.group.mergeFreeSubjects(exportLedger(standby)).join();
+        assertThat(fixture.sendQuestion(QUERIER, PROVIDER).refusal()).isEqualTo(Refusal.BUDGET_EXCEEDED);
+    }
+
+    @Test
+    @KnownIssue // What the other hosts have spent is only in memory, and an unknown share counts as open.
+    void spentBudgetOfThreeHostsStaysExceededAfterARestart() throws IOException {
+        fixture.budget.setShare(0, 3);
+        standby.budget.setShare(1, 3);
+        fixture.spendBudget();
+        standby.spendBudget();
+        byte[] storedCopy = exportLedger(standby);
+        fixture.group.mergeFreeSubjects(storedCopy).join();
+
+        fixture.restart();
+        fixture.group.observePartnerLedger(new Fingerprint("%064x".formatted(1)), storedCopy);
+        fixture.budget.setShare(0, 3);
+
         assertThat(fixture.sendQuestion(QUERIER, PROVIDER).refusal()).isEqualTo(Refusal.BUDGET_EXCEEDED);
     }
 
