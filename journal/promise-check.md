@@ -515,4 +515,5 @@ An upgraded partner therefore shows them too: withholding them would lose acknow
 
 No period failed twice, and the earlier 56% did not recur. Overload is the likely cause of the two failures, but no quiet machine was available to show it.
 
-Of the 143 reproductions that models wrote for 72a28ff1, 138 passed at be1ae01f. Four show known issues, and one [could not finish](bug-new-standby-outside-set.md).
+Of the 143 reproductions that models wrote for 72a28ff1, 138 passed at be1ae01f, and 142 at fe8b8a81. The one that fails shows a known issue: FRR keeps a leak in an oversized UPDATE.
+Two pass only because the node now leaves those prefixes alone and alerts: `bgp suppress-fib-pending`, and an `as-set` aggregate without its route map.
