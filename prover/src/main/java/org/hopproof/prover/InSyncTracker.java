@@ -81,7 +81,7 @@ final class InSyncTracker {
         if (!hasSeenLog) {
             hasSeenLog = true;
             if (isCommitter && !isMoveRequested) {
-                set = checkStoredSet(set, logged);
+                set = checkStoredSet(fillRestoredSet(set, logged), logged);
             }
         }
         if (!isCommitter || isMoveRequested || logged.isOutdated(network)) {
@@ -109,6 +109,18 @@ final class InSyncTracker {
         }
         publishStatus(logged, round, isCommitter);
         return hasChanged;
+    }
+
+    /** A backup of version 0.3.0 or earlier has an empty set and no role. On the committer, it counts as the committer's. */
+    private InSyncSet fillRestoredSet(InSyncSet set, LoggedNetwork logged) {
+        if (!set.isRestored() || !set.hosts().isEmpty()) {
+            return set;
+        }
+        InSyncSet unmarked = set.withRestored(false);
+        return logged.listStandbys().isEmpty()
+                        || listHosts().stream().noneMatch(host -> host.equals(logged.findCommitter()))
+                ? unmarked
+                : unmarked.addHosts(listHosts()).recordRole(true).withRestored(true);
     }
 
     /** Returns the set with which a committer starts. It is invalid if the log shows that the disk is an old one. */

@@ -8,15 +8,19 @@ import static org.hopproof.prover.ProverFixture.asns;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.hopproof.core.policy.Policy;
 import org.hopproof.log.directory.Commands;
 import org.hopproof.log.directory.Directory;
 import org.hopproof.log.directory.NetworkKeys;
+import org.hopproof.net.KnownIssue;
 import org.hopproof.prover.ProverFixture.TestHost;
 import org.hopproof.prover.store.Access;
+import org.hopproof.prover.store.CustomerEdits;
 import org.hopproof.prover.store.InSyncSet;
 import org.hopproof.prover.store.NodeStore;
 import org.hopproof.prover.store.SecretsRequest;
@@ -168,7 +172,20 @@ class LateLostCommitmentTest extends StandbyTestBase {
     @Test
     void customersUnderALostFenceDoNotReplaceALaterPolicy() throws IOException {
         waitUntilReplicated();
+        assertLaterPolicyOutranksLostFence(fixture.log.getDirectory());
+    }
+
+    @Test
+    @KnownIssue // The recovery raises the revision only to the one that it has lost.
+    void customersUnderALostReplicaRevisionDoNotReplaceALaterPolicy() throws IOException {
+        waitUntilReplicated();
         Directory recovered = fixture.log.getDirectory();
+        raiseReplicaRevision();
+
+        assertLaterPolicyOutranksLostFence(recovered);
+    }
+
+    private void assertLaterPolicyOutranksLostFence(Directory recovered) throws IOException {
         excludeHost(second);
         first.getProver(1).setPolicy(withCustomers(7)).join();
         first.stop();
@@ -247,6 +264,60 @@ class LateLostCommitmentTest extends StandbyTestBase {
 
         assertThat(first.getProver(1).getNetwork().customerEdits().getLatestTime() >>> 42)
                 .isLessThanOrEqualTo(getLoggedFence());
+    }
+
+    /** The second host's store gets the edit that version 0.3.0 records: its time is the fence, then the wall time. */
+    @Test
+    @KnownIssue
+    void laterEditOfAnOlderHostOutranksAnEditWithTheReplicaRevision() throws IOException {
+        raiseReplicaRevision();
+        waitUntil(() -> first.getProver(1).getNetwork().history().hasCurrentPartners());
+        excludeHost(second);
+        first.getProver(1).setPolicy(withCustomers(8)).join();
+        first.stop();
+        long time = (getLoggedFence() + 1L) << 42 | System.currentTimeMillis();
+        CustomerEdits laterEdits =
+                new CustomerEdits(Map.of(CustomerEdits.WHOLE_LIST, 2 * time, 1, 2 * time, 9, 2 * time + 1));
+        updateStore(second, network -> network.withCustomerEdits(laterEdits));
+        second.start();
+
+        assertBothHostsDecideFrom(withCustomers(9));
+    }
+
+    /** The log reaches the fence and the epoch of a pending commitment again before its standby returns. */
+    @Test
+    @KnownIssue
+    void standbyDropsAPendingCommitmentFromBeforeTheRecovery() throws IOException {
+        waitUntilReplicated();
+        Directory recovered = fixture.log.getDirectory();
+        second.stop();
+        first.stop();
+        int fence = getLoggedFence() + FenceRaiser.MAX_INCREMENT;
+        first.start();
+        waitUntil(() -> getLoggedFence() >= fence);
+        second.start();
+        first.getProver(1).setPolicy(LOST_POLICY).join();
+        waitUntilReplicated();
+        first.appender = commands -> new CompletableFuture<>();
+        Policy pending = new Policy(1, asns(20), NONE, NONE);
+        first.getProver(1).setPolicy(pending);
+        waitUntil(() -> getLogged().hasPendingChange(second.getProver(1).getNetwork()));
+        second.stop();
+        first.stop();
+        first.appender = fixture.log::append;
+        forceRecovery(recovered);
+        first.start();
+        waitUntil(() -> getLoggedFence() >= fence && fixture.getLoggedEpoch(1) == 2);
+        // A copy that reaches the committer before its own call succeeds could cause another exclusion.
+        blockOutgoingCalls(second);
+        second.start();
+        waitUntil(() -> pending.equals(findDecidingPolicy(second)));
+
+        waitUntil(
+                "the standby has no pending change",
+                Duration.ofSeconds(2),
+                () -> getLogged().hasPendingChange(second.getProver(1).getNetwork()),
+                isPending -> !isPending);
     }
 
     @Test

@@ -355,7 +355,7 @@ class RandomHostFaultsTest extends StandbyTestBase {
 
     private void waitUntilConverged(boolean mayNeedOperator) throws IOException {
         long[] lastProgressNanos = {System.nanoTime()};
-        waitUntil(TIMEOUT, () -> {
+        Callable<List<String>> pollHosts = () -> {
             TestHost host = members.get(0);
             if (!mayNeedOperator || !members.stream().allMatch(RandomHostFaultsTest::needsOperator)) {
                 lastProgressNanos[0] = System.nanoTime();
@@ -368,8 +368,9 @@ class RandomHostFaultsTest extends StandbyTestBase {
             }
             Policy policy = findDecidingPolicy(host);
             lastPolicy = policy == null ? lastPolicy : policy;
-            return policy != null && members.stream().allMatch(member -> isCurrent(member, policy));
-        });
+            return policy == null ? List.of(getName(host) + ": has no deciding policy") : listFailedConditions(policy);
+        };
+        waitUntil("no condition of convergence fails", TIMEOUT, pollHosts, List::isEmpty);
         assertThat(lastPolicy).as("the policy of all hosts").isIn(allowedPolicies);
         mayBindRemovedHosts = false;
         earlierLogs.add(fixture.log.getDirectory());
@@ -385,6 +386,10 @@ class RandomHostFaultsTest extends StandbyTestBase {
         }
     }
 
+    /**
+     * {@link InSyncStatus#AWAITING_COMMITTER} needs no operator and refuses {@code policy set}. It ends when the committer
+     * replies, or when the committer's removal is queued.
+     */
     private static boolean needsOperator(TestHost host) {
         ProverStatus status = host.group.getAnswerCheck().getStatus(host.getProver(1));
         return status.state() == State.NO_POLICY
@@ -392,19 +397,48 @@ class RandomHostFaultsTest extends StandbyTestBase {
                 || status.equals(InSyncStatus.OUT_OF_SYNC);
     }
 
-    private boolean isCurrent(TestHost host, Policy policy) {
+    private List<String> listFailedConditions(Policy policy) {
+        return members.stream()
+                .flatMap(host -> evaluateConditions(host, policy).entrySet().stream()
+                        .filter(condition -> !condition.getValue())
+                        .map(condition -> getName(host) + ": " + condition.getKey()))
+                .sorted()
+                .toList();
+    }
+
+    /** Returns whether each condition for a current host holds, by the description of its failure. */
+    private Map<String, Boolean> evaluateConditions(TestHost host, Policy policy) {
         Prover prover = host.getProver(1);
         LoggedNetwork logged = getLogged();
-        return policy.equals(findDecidingPolicy(host))
-                && prover.authenticate(credential) == Access.OPERATOR
-                && Arrays.equals(logged.directory().getSigningKey(logged.index()), signingKey)
-                && logged.listStandbys().size() == members.size() - 1
-                && prover.getPartners().size() == members.size() - 1
-                && logged.isInSync(prover.getNetwork(), host.fingerprint)
-                && !logged.hasPendingChange(prover.getNetwork())
-                && prover.hasAllCopies()
-                && prover.getHosts().stream().allMatch(NetworkHost::isReachable)
-                && hasNoRequest(host);
+        Policy actual = findDecidingPolicy(host);
+        return Map.of(
+                "decides from " + describePolicy(actual) + ", not " + describePolicy(policy),
+                policy.equals(actual),
+                "rejects the credential",
+                prover.authenticate(credential) == Access.OPERATOR,
+                "the log has another signing key",
+                Arrays.equals(logged.directory().getSigningKey(logged.index()), signingKey),
+                "the log binds " + logged.listStandbys().size() + " standbys",
+                logged.listStandbys().size() == members.size() - 1,
+                "has " + prover.getPartners().size() + " partners",
+                prover.getPartners().size() == members.size() - 1,
+                "is out of sync",
+                logged.isInSync(prover.getNetwork(), host.fingerprint),
+                "has a pending change",
+                !logged.hasPendingChange(prover.getNetwork()),
+                "has an unconfirmed copy",
+                prover.hasAllCopies(),
+                "has an unreachable partner",
+                prover.getHosts().stream().allMatch(NetworkHost::isReachable),
+                "has a queued request",
+                hasNoRequest(host));
+    }
+
+    private static String describePolicy(Policy policy) {
+        return policy == null
+                ? "no policy"
+                : "providers " + Arrays.toString(policy.providers()) + " and customers "
+                        + Arrays.toString(policy.customers());
     }
 
     private static boolean hasNoRequest(TestHost host) {

@@ -6,6 +6,7 @@ import static org.hopproof.net.Polling.waitUntil;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import org.hopproof.core.policy.Policy;
 import org.hopproof.net.FileTrees;
 import org.hopproof.net.KnownIssue;
 import org.hopproof.prover.ProverFixture.TestHost;
@@ -132,6 +133,45 @@ class RestoredCommitterTest extends StandbyTestBase {
         assertThat(findDecidingPolicy(second)).isEqualTo(withCustomers(5, 6));
         setPartitioned(false);
         waitUntil(() -> withCustomers(5, 6).equals(findDecidingPolicy(first)));
+    }
+
+    /** Returns a backup of the committer as version 0.3.0 takes it, without an in-sync set. */
+    private Path takeBackupBeforeUpgrade() throws IOException {
+        addCustomer(first, 5).join();
+        downgradeStore(first);
+        Path backup = copyDisk(first);
+        waitUntilReplicated();
+        return backup;
+    }
+
+    @Test
+    void backupFromBeforeTheUpgradeRestoresToReadyAfterARemoval() throws IOException {
+        Path backup = takeBackupBeforeUpgrade();
+        excludeHost(second);
+        restoreBackup(first, backup);
+        assertThat(findDecidingPolicy(first)).isNull();
+        submitRequest(first, SecretsRequest.removeHost(second.fingerprint));
+
+        waitUntil(() -> withCustomers(5).equals(findDecidingPolicy(first)));
+    }
+
+    @Test
+    void policyAfterARestoreFromBeforeTheUpgradeOutranksEarlierCustomers() throws IOException {
+        Path backup = takeBackupBeforeUpgrade();
+        raiseReplicaRevision();
+        waitUntil(() -> first.getProver(1).getNetwork().history().hasCurrentPartners());
+        first.getProver(1).setPolicy(withCustomers(6)).join();
+        first.stop();
+        second.stop();
+        restoreBackup(first, backup);
+        Policy expected = new Policy(1, ProverFixture.asns(20), ProverFixture.NONE, ProverFixture.asns(8));
+        first.getProver(1).setPolicy(expected).join();
+        second.start();
+        waitUntilReplicated();
+        waitUntil(() -> findDecidingPolicy(first) != null && findDecidingPolicy(second) != null);
+
+        assertThat(findDecidingPolicy(first)).isEqualTo(expected);
+        assertThat(findDecidingPolicy(second)).isEqualTo(expected);
     }
 
     /** The host cannot tell a lost committer from one that is cut off from it and changes customers. */

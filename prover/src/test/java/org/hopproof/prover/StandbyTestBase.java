@@ -340,7 +340,7 @@ abstract class StandbyTestBase extends ProverTestBase {
         host.stop();
         FileTrees.delete(host.dataDirectory);
         FileTrees.copySecret(disk, host.dataDirectory);
-        updateStore(host, network -> network.withInSyncSet(network.inSyncSet().markRestored()));
+        updateStore(host, network -> network.withInSyncSet(network.inSyncSet().markRestored(network.secrets())));
         host.start();
     }
 

@@ -370,7 +370,7 @@ final class Restoration {
         networks.removeIf(network -> asns.contains(network.asn()));
         for (StoredNetwork saved : backup.networks()) {
             StoredNetwork merged = keepLaterChanges(saved, previous.findNetwork(saved.asn()));
-            merged = merged.withInSyncSet(merged.inSyncSet().markRestored());
+            merged = merged.withInSyncSet(merged.inSyncSet().markRestored(merged.secrets()));
             networks.add(
                     savedLimits != null && isForeign(saved, previous, hasOtherKey)
                             ? keepLimits(merged, selectLimits(saved.asn(), previous, savedLimits))

@@ -99,9 +99,13 @@ public record InSyncSet(
                 : new InSyncSet(fence, hosts, excludedHosts, pendingEdits, minFence, plan, false, isCommitter);
     }
 
-    /** Returns this set as {@code restore} saves it. A host that was out of sync at its backup stays so. */
-    public InSyncSet markRestored() {
-        return withRestored(!hosts.isEmpty() && fence >= minFence);
+    /**
+     * Returns this set as {@code restore} saves it. A host that was out of sync at its backup stays so.
+     *
+     * @param secrets those of the backup. If they list a standby, an empty set is of version 0.3.0 or earlier
+     */
+    public InSyncSet markRestored(NetworkSecrets secrets) {
+        return withRestored((!hosts.isEmpty() || secrets.hosts().size() > 1) && fence >= minFence);
     }
 
     /** Returns this set with those of {@code addedHosts} that it does not exclude. */

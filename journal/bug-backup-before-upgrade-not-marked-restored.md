@@ -1,0 +1,9 @@
+# A committer's backup of 0.3.0 stayed `catching_up` after `standby remove`, or let earlier customers replace a later policy
+
+A model found both by testing the [check for a disk from before the upgrade](bug-disk-before-upgrade-ignores-exclusions.md) and the [order across a forced recovery](bug-lost-fence-outranks-later-customers.md). No release has either.
+
+- **Symptom.** After an exclusion, the restored committer waited for a host that no longer existed. Without one, it counted as in sync, so its next `policy set` omitted the replica revision and lost to earlier customers that had it.
+- **Cause.** Such a backup has an empty in-sync set, which `restore` did not mark.
+- **Fix.** `restore` marks an empty set if the backup lists a standby. The committer fills it with the listed hosts, and treats it as its own backup of 0.4.0.
+- **Cost.** That committer is `catching_up` until the other hosts reply or are removed, also without an exclusion. The backup does not record its host's role, so one that a standby took counts as the committer's if that host has taken over since.
+- **Tests.** `RestoredCommitterTest.backupFromBeforeTheUpgrade…` and `policyAfterARestoreFromBeforeTheUpgrade…`.
