@@ -120,6 +120,7 @@ the [manual](../docs/README.md) describes the present.
 - [audit-single-as](bug-audit-single-as.md): `audit` failed true evidence of an observed path of one AS.
 - [audit-unproven-claims](bug-audit-unproven-claims.md): `audit` confirmed edited evidence and named an innocent leaker, and failed some true evidence.
 - [backup-before-standby-refills-budget](bug-backup-before-standby-refills-budget.md): A backup from before `standby add` refilled what the standby had paid.
+- [backup-before-upgrade-not-marked-restored](bug-backup-before-upgrade-not-marked-restored.md): A committer's backup of 0.3.0 stayed `catching_up` after `standby remove`, or let earlier customers replace a later policy.
 - [backup-omits-enforcement](bug-backup-omits-enforcement.md): Backups omitted the enforcement settings, so a restored report-only node rejected routes.
 - [backup-omits-queued-requests](bug-backup-omits-queued-requests.md): A backup omitted queued rotations, so a restore revived the replaced credential.
 - [backup-omits-replaced-key](bug-backup-omits-replaced-key.md): A backup of an unfinished `move` lacked the key with which the node fetches its standbys' last changes.
@@ -171,6 +172,8 @@ the [manual](../docs/README.md) describes the present.
 - [disk-before-upgrade-ignores-exclusions](bug-disk-before-upgrade-ignores-exclusions.md): A committer on a disk from before its upgrade ignored the exclusions since, and stopped the standby that had a later change.
 - [distant-backup-relay-retried](bug-distant-backup-relay-retried.md): About 1% of the live questions timed out, without any fault, if a prover's second relay was more distant than its first.
 - [earlier-mode-wins](bug-earlier-mode-wins.md): An earlier `enforce` on another host overrode a later acknowledged `report-only`.
+- [early-mode-hides-failed-fetch](bug-early-mode-hides-failed-fetch.md): An `enforcement mode` during a `move` hid the failure of the final fetch, so a later mode of a standby of 0.3.0 was silently lost.
+- [early-replacement-stays-ledger-lost](bug-early-replacement-stays-ledger-lost.md): A replacement standby beside a host of 0.3.0 stays `ledger_lost` if it joins before the removal.
 - [early-replica-list](bug-early-replica-list.md): Hosts and the operator abandoned the running voters as soon as a new replica list was published.
 - [early-verdict-expiry](bug-early-verdict-expiry.md): Beside a large table, a proven leak whose refresh failed was dropped after 2 s in place of 23 s.
 - [eased-tests](bug-eased-tests.md): Several tests had been eased when the code that they cover was rewritten.
@@ -243,6 +246,7 @@ the [manual](../docs/README.md) describes the present.
 - [lossy-datagram-path](bug-lossy-datagram-path.md): A UDP path between relays stayed in use however many datagrams it lost.
 - [lost-fence-outranks-later-customers](bug-lost-fence-outranks-later-customers.md): After a forced recovery, an earlier list of customers or a lost policy replaced a later acknowledged change.
 - [lost-listing](bug-lost-listing.md): After a forced recovery that lost a listing, no member could change its policy.
+- [lost-replica-revision-outranks-later-customers](bug-lost-replica-revision-outranks-later-customers.md): If a forced recovery also loses a `log replace`, earlier customers can replace those of a later `policy set`.
 - [mass-expiry-before-23-seconds](bug-mass-expiry-before-23-seconds.md): When the refresh of many paths failed at once, verdicts turned `unknown` before 23 s, or outlasted the 30 s.
 - [matching-med-aggregate](bug-matching-med-aggregate.md): In FRR one rejection withdrew an aggregate with `matching-MED-only`.
 - [missed-replacement](bug-missed-replacement.md): A replica that was down during `log replace` denied the new replicas.
@@ -339,6 +343,7 @@ the [manual](../docs/README.md) describes the present.
 - [replacement-standby-stays-lost](bug-replacement-standby-stays-lost.md): A standby that replaced a failed host stayed `ledger_lost` after that host was removed.
 - [replay-blocks-leader](bug-replay-blocks-leader.md): After a restart of all replicas, a large replay blocked the new leader until it was replaced.
 - [replica-hung-disk](bug-replica-hung-disk.md): One replica's hung disk blocked `log status` without end, and appends for 10 to 20 s.
+- [replica-revision-outranks-older-host](bug-replica-revision-outranks-older-host.md): After a `log replace` or a forced recovery, earlier customers can replace those of a later change at a host of 0.3.0.
 - [reset-repeats-with-clock-skew](bug-reset-repeats-with-clock-skew.md): After a reset on a host whose clock was ahead, each lost disk refilled the budget.
 - [restore-advises-needless-move](bug-restore-advises-needless-move.md): `restore` advised `move --as` on one of the network's own hosts, which would stop the others.
 - [restore-drops-comments](bug-restore-drops-comments.md): `restore --replace` deleted the comments of a `node.toml` whose `[budget]` it tightened.
@@ -378,6 +383,7 @@ the [manual](../docs/README.md) describes the present.
 - [slow-link-hides-fast-route](bug-slow-link-hides-fast-route.md): Two slow links made every live question time out, although a route without delay existed.
 - [slow-relay-stays-in-use](bug-slow-relay-stays-in-use.md): One slow relay made every live question time out, without end, although the other relay was healthy.
 - [snapshot-offer-ignored](bug-snapshot-offer-ignored.md): A follower whose commit index was above the leader's snapshot could ignore the leader until the next snapshot.
+- [spent-budget-unreachable-after-restart](bug-spent-budget-unreachable-after-restart.md): After a restart, a wholly spent budget of three hosts gives `unreachable` in place of `budget_exceeded`.
 - [stale-alternative](bug-stale-alternative.md): In FRR a rejection beat a valid route with LLGR_STALE.
 - [stale-customers-on-standby](bug-stale-customers-on-standby.md): A standby that was cut off from its committer decided routes from replaced customers, without end.
 - [stale-leaker](bug-stale-leaker.md): A watched route that stayed a leak kept its former leaker, so an incident blamed a cleared network and an exemption covered another's leak.
@@ -386,6 +392,7 @@ the [manual](../docs/README.md) describes the present.
 - [stale-route-hides-ibgp-route](bug-stale-route-hides-ibgp-route.md): In BIRD a prefix with a leak stayed on a failed neighbor with long-lived graceful restart.
 - [stall-empties-leak-measurement](bug-stall-empties-leak-measurement.md): One stall made `bench collusion` report that no leak without tokens was proven.
 - [standby-commits-new-network](bug-standby-commits-new-network.md): A standby that started first became the committer of a new network, so a lab's roles depended on timing.
+- [standby-keeps-pending-commitment-after-recovery](bug-standby-keeps-pending-commitment-after-recovery.md): After a forced recovery, a standby can keep a commitment pending that the committer has dropped.
 - [standby-waits-for-first-host](bug-standby-waits-for-first-host.md): After a second admission or a forced recovery, a current host waited for one that was gone.
 - [stop-logs-rejected-execution](bug-stop-logs-rejected-execution.md): A stop with a change in flight logged a `RejectedExecutionException` as an error.
 - [store-without-checksum](bug-store-without-checksum.md): One flipped bit in `node.db` replaced all link tokens while the node was `ready`.
