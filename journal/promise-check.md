@@ -499,6 +499,9 @@ Then `promises/run-local` ran three times, on one machine of 32 cores that other
 
 In the first run one key rotation [never finished](bug-rotation-restarted-by-takeovers.md), which the checker does not count as a violation.
 
+A later run at 46cd1ef7, with two machines upgraded from 0.3.0, **failed on availability** and on nothing else. Three periods had 81.4%, 99.4% and 99.85% in time.
+The machine's load average was 40 to 106, and the recorder itself stalled for 157 to 337 ms in those periods. That is the likely cause, but no quiet run has shown it.
+
 ### Beside 0.2.0
 
 Three runs at 5,000 updates a second upgraded two machines from 0.2.0, on the same shared machine. Each had about 2,066,000 results, with no wrong verdict, stale read, lost change or privacy violation.
