@@ -240,6 +240,7 @@ the [manual](../docs/README.md) describes the present.
 - [leaker-next-hop-behind-tunnel](bug-leaker-next-hop-behind-tunnel.md): Behind a TCP forwarder, an IPv6 leak with an off-link next hop stayed in use in FRR.
 - [light-loss-suspends-datagrams](bug-light-loss-suspends-datagrams.md): At 5% loss, relays gave up UDP and its parity, and five times as many questions timed out.
 - [live-answer-hides-peer-key](bug-live-answer-hides-peer-key.md): A cached live answer kept sealed answers from proving a peering while a peer's node was down.
+- [log-commands-test-races-election](bug-log-commands-test-races-election.md): `LogCommandsTest` failed if its single sync fell into the election after `log replace`.
 - [log-sync-gap](bug-log-sync-gap.md): On 2 cores a node once had no log sync for 30 s, and the cause is unknown.
 - [longer-route-holds-window](bug-longer-route-holds-window.md): A round trip that grew by 35 to 60 ms held lookups at a quarter of their rate until the load paused.
 - [lookup-blocks-api](bug-lookup-blocks-api.md): Four bad look-ups with the router credential blocked the operator's API for minutes.

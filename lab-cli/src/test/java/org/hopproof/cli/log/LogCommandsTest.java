@@ -2,6 +2,7 @@ package org.hopproof.cli.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.hopproof.net.Polling.waitUntil;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
@@ -147,7 +148,9 @@ class LogCommandsTest {
         try (RemoteLogClient host = RemoteLogClient.createForHost(
                         Federation.load(hostCopy), Identity.generate(), Map.of(64500, keys), Environment.SYSTEM)
                 .updateFederationFile(hostCopy)) {
-            host.sync().join();
+            // If the removed replica was the leader, a sync fails until the election ends. A daemon repeats it too.
+            waitUntil(
+                    () -> host.sync().handle((view, failure) -> failure == null).join());
         }
         assertThat(Federation.load(hostCopy).replicas())
                 .map(replica -> replica.address().toString())
