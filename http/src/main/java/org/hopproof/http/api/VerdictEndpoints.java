@@ -6,7 +6,6 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.netty.handler.codec.http.HttpMethod;
 import java.time.Instant;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import org.hopproof.core.BadInputException;
 import org.hopproof.core.path.Update;
@@ -21,9 +20,6 @@ import org.hopproof.prover.store.Access;
 
 /** Verifies one path or a batch. These routes are not watched, so they are never listed as leaks. Thread-safe. */
 final class VerdictEndpoints {
-    /** The tracker's thread may wait for the disk, which must not hold up a verification. */
-    private static final int TOKEN_TIMEOUT_SECONDS = 2;
-
     private final Host host;
     private final LeakTracker leaks;
     private final WorkerPools workers;
@@ -84,7 +80,6 @@ final class VerdictEndpoints {
      */
     private CompletableFuture<Result> proveWithListedTokens(Node node, Update update) {
         return leaks.attachListedTokens(node, update)
-                .completeOnTimeout(update, TOKEN_TIMEOUT_SECONDS, TimeUnit.SECONDS)
                 .thenCompose(route -> fetchResult(node, route, true)
                         .thenCompose(result -> result.leakProven || route.communityCount == 0
                                 ? CompletableFuture.completedFuture(result)

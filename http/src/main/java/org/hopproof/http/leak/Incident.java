@@ -12,7 +12,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The routes that one network's routers received through one leaking link. It is open while it has a route, can resume
- * during the hold-down after its last one, and is then closed. Confined to the tracker's thread.
+ * during the hold-down after its last one, and is then closed. Confined to the tracker's thread, except for
+ * {@link #findRoute} under {@link IncidentTable#routeLock}.
  */
 final class Incident {
     private static final int MAX_NEIGHBOR_COUNT = 64;

@@ -9,13 +9,21 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
+import org.hopproof.core.path.Update;
 import org.hopproof.net.Clock;
+import org.jspecify.annotations.Nullable;
 
-/** The incidents of all networks of a host, and which of them are not saved yet. Confined to the tracker's thread. */
+/**
+ * The incidents of all networks of a host, and which of them are not saved yet. Confined to the tracker's thread, except
+ * for {@link #findRoute}.
+ */
 final class IncidentTable {
     /** Past it, the leaks through further links form one incident for each network. */
     static final int MAX_UNCLOSED_COUNT = 10_000;
@@ -35,6 +43,12 @@ final class IncidentTable {
 
     /** The routes of all incidents. */
     final RouteRecords records = new RouteRecords();
+
+    /**
+     * The tracker's thread holds it to change routes or {@link #unclosedIncidents}, and never while it waits for the disk.
+     * It is fair, so {@link #findRoute} waits for at most one slice of changes.
+     */
+    final Lock routeLock = new ReentrantLock(true);
 
     private final Clock clock;
     private final long holdDownNanos;
@@ -93,6 +107,22 @@ final class IncidentTable {
         return incidentsByNetwork.computeIfAbsent(verifier, ignored -> new TreeMap<>());
     }
 
+    /** Returns the key of a listed route of {@code verifier} with the prefix and the path of {@code update}, or null. Thread-safe. */
+    @Nullable
+    RouteKey findRoute(int verifier, Update update) {
+        routeLock.lock();
+        try {
+            return unclosedIncidents.values().stream()
+                    .filter(incident -> incident.link.verifier() == verifier)
+                    .map(incident -> incident.findRoute(update))
+                    .filter(Objects::nonNull)
+                    .findFirst()
+                    .orElse(null);
+        } finally {
+            routeLock.unlock();
+        }
+    }
+
     /** Returns the incident that a route on {@code path} belongs to, which may be a new one. */
     Incident selectIncident(Incident.Link pathLink, LeakedPath path, Prefix prefix) {
         Incident.Link link = pathLink;
@@ -133,8 +163,13 @@ final class IncidentTable {
                 .sorted(Comparator.<Incident>comparingLong(incident -> incident.closeNanos - nowNanos)
                         .thenComparingLong(incident -> incident.id))
                 .toList();
+        routeLock.lock();
+        try {
+            expired.forEach(incident -> unclosedIncidents.remove(incident.link));
+        } finally {
+            routeLock.unlock();
+        }
         for (Incident incident : expired) {
-            unclosedIncidents.remove(incident.link);
             incident.isClosed = true;
             incident.isEndNotificationDue = hasWebhook;
             newNotifications.add(new Notification(incident, false));

@@ -33,7 +33,8 @@ import org.slf4j.LoggerFactory;
  * Keeps the routes that leak now on a host, groups them into incidents, saves those and notifies the webhook.
  *
  * <p>A verifier's thread only appends to a queue, and never waits for the tracker or wakes it. One thread of the tracker
- * owns all other state, polls that queue and runs the queries. Thread-safe.
+ * owns all other state, polls that queue and runs the queries. It also waits for the disk, so {@link #attachListedTokens}
+ * does not use it. Thread-safe.
  */
 public final class LeakTracker implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(LeakTracker.class);
@@ -169,10 +170,15 @@ public final class LeakTracker implements AutoCloseable {
         long nowMillis = clock.getWallMillis();
         Set<LeakIndex> changedIndexes = new HashSet<>();
         int count = 0;
-        for (LeakIndex index;
-                count < MAX_SLICE_CHANGE_COUNT && (index = changes.applyChange(nowMillis)) != null;
-                count++) {
-            changedIndexes.add(index);
+        incidents.routeLock.lock();
+        try {
+            for (LeakIndex index;
+                    count < MAX_SLICE_CHANGE_COUNT && (index = changes.applyChange(nowMillis)) != null;
+                    count++) {
+                changedIndexes.add(index);
+            }
+        } finally {
+            incidents.routeLock.unlock();
         }
         // Before anything reports a new incident, so that a crash neither loses it nor gives its id to another.
         saveIncidents(incidents.takeStartedIncidents());
@@ -241,15 +247,10 @@ public final class LeakTracker implements AutoCloseable {
 
     /** Returns {@code update} with the link tokens of the listed leak that has its prefix and path, if there is one. */
     public CompletableFuture<Update> attachListedTokens(Node node, Update update) {
-        return CompletableFuture.supplyAsync(
-                        () -> incidents.getIncidents(node.getAsn()).values().stream()
-                                .map(incident -> incident.findRoute(update))
-                                .filter(Objects::nonNull)
-                                .findFirst(),
-                        executor)
-                .thenCompose(found -> found.map(
-                                key -> node.getWatchedTable().attachLeakTokens(key.sessionId(), key.routeId(), update))
-                        .orElse(CompletableFuture.completedFuture(update)));
+        RouteKey key = incidents.findRoute(node.getAsn(), update);
+        return key == null
+                ? CompletableFuture.completedFuture(update)
+                : node.getWatchedTable().attachLeakTokens(key.sessionId(), key.routeId(), update);
     }
 
     public LeakEventLog getEvents() {

@@ -22,7 +22,6 @@ import org.hopproof.formats.text.PolicyChange;
 import org.hopproof.formats.text.PolicyList;
 import org.hopproof.http.leak.LeakEventLog;
 import org.hopproof.net.Json;
-import org.hopproof.net.KnownIssue;
 import org.hopproof.verifier.VerifierSession;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -119,7 +118,6 @@ class HttpLeakTest extends HttpTestBase {
 
     /** A subscriber blocks the tracker's thread, as a write to a hung disk does. */
     @Test
-    @KnownIssue
     void evidenceOfAValidPathDoesNotWaitForTheLeakTracker() throws Exception {
         fixture.awaitVerdict(VALID_PATH);
         CompletableFuture<Void> blocked = new CompletableFuture<>();
