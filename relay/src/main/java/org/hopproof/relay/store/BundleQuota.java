@@ -55,11 +55,15 @@ final class BundleQuota {
         return header.isExpiring() ? expiringLimiter : isCurrent ? currentLimiter : aheadLimiter;
     }
 
+    boolean hasSpareMemory(BundleHeader header) {
+        return getUsedBytes() + header.getBodyLength() <= capacityBytes;
+    }
+
     /** Returns false, and changes nothing, if the bundle does not fit. */
     synchronized boolean reserveMemory(BundleHeader header) {
         int length = header.getBodyLength();
         if (header.isExpiring()) {
-            boolean hasCapacity = getUsedBytes() + length <= capacityBytes;
+            boolean hasCapacity = hasSpareMemory(header);
             expiringBytes += hasCapacity ? length : 0;
             return hasCapacity;
         }

@@ -89,6 +89,7 @@ final class BundleReplicator implements Downloader.Listener {
     private final RelayTopology topology;
     private final QuerySchedule queries;
     private final Downloader downloader;
+    private final MissingExpiringBundles missingBundles;
     private final Map<Integer, List<Fetch>> fetchesByAsn = new ConcurrentHashMap<>();
 
     /** All fetches, in the order of their next check. */
@@ -106,6 +107,7 @@ final class BundleReplicator implements Downloader.Listener {
         topology = new RelayTopology(peers, ticker);
         queries = new QuerySchedule(peers, topology, ticker);
         downloader = new Downloader(peers, ticker, this);
+        missingBundles = new MissingExpiringBundles(store);
     }
 
     private @Nullable Directory findDirectory() {
@@ -141,6 +143,11 @@ final class BundleReplicator implements Downloader.Listener {
                 Bundle bundle = store.findCurrent(asn);
                 if (bundle != null) {
                     sendHeader(peerId, BundleFrames.OFFER, bundle.getHeader());
+                }
+                for (Bundle expiring : store.expiringBundles.findBundles(asn)) {
+                    if (expiring.getHeader().isCurrent(directory)) {
+                        sendHeader(peerId, BundleFrames.OFFER, expiring.getHeader());
+                    }
                 }
             }
         } else {
@@ -246,6 +253,7 @@ final class BundleReplicator implements Downloader.Listener {
         }
         if (store.quota.isRateExceeded(header, isCurrent)) {
             counters.refusedBundles.increment();
+            missingBundles.addHeader(header);
             return null;
         }
         if (!header.verifySignature(directory.getFederation().publicKey())) {
@@ -258,6 +266,7 @@ final class BundleReplicator implements Downloader.Listener {
         boolean isCurrentMain = isCurrent && !header.isExpiring();
         if (!store.reserveMemory(header, isCurrent)) {
             counters.refusedBundles.increment();
+            missingBundles.addHeader(header);
             if (isCurrentMain) {
                 store.endAwaiting(asn, header.getEpoch());
                 queries.addNetwork(directory.findIndex(asn));
@@ -280,13 +289,15 @@ final class BundleReplicator implements Downloader.Listener {
     /** Frees the spare memory that a main bundle has just reserved. */
     private void evictExpiringBundles() {
         while (store.quota.isOverCapacity()) {
-            if (!store.expiringBundles.evictBundle()) {
+            BundleHeader evicted = store.expiringBundles.evictBundle();
+            if (evicted == null) {
                 fetchQueue.stream()
                         .filter(fetch -> fetch.header.isExpiring())
                         .toList()
                         .forEach(this::cancelFetch);
                 return;
             }
+            missingBundles.addHeader(evicted);
         }
     }
 
@@ -402,6 +413,7 @@ final class BundleReplicator implements Downloader.Listener {
         removeFetch(fetch);
         downloader.cancelDownload(fetch);
         store.quota.releaseMemory(fetch.header);
+        missingBundles.addHeader(fetch.header);
     }
 
     /** Follows the end of the connection that carries a peer's chunks. */
@@ -435,6 +447,7 @@ final class BundleReplicator implements Downloader.Listener {
                 queries.addNetwork(directory.findIndex(fetch.header.getProver()));
             }
         }
+        missingBundles.scanHeaders(directory, queries::addNetwork);
         queries.sendQueries(directory, newRelays, index -> needsSource(directory, index));
     }
 
@@ -457,6 +470,9 @@ final class BundleReplicator implements Downloader.Listener {
 
     private boolean needsSource(Directory directory, int index) {
         int asn = directory.getAsn(index);
+        if (missingBundles.isFetchDue(directory, asn)) {
+            return true;
+        }
         if (directory.getEpoch(index) == 0 || store.findCurrent(asn) != null) {
             return false;
         }

@@ -12,6 +12,7 @@ import java.util.stream.Stream;
 import org.hopproof.log.directory.Directory;
 import org.hopproof.relay.bundle.Bundle;
 import org.hopproof.relay.bundle.BundleHeader;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The part of a {@link BundleStore} that holds the answers under previous tokens, in spare memory and not on disk. A bundle
@@ -91,13 +92,15 @@ final class ExpiringBundles {
         }
     }
 
-    /** Removes any one bundle. Returns false if there is none. */
-    boolean evictBundle() {
+    /** Removes any one bundle. Returns its header, or null if there is none. */
+    @Nullable
+    BundleHeader evictBundle() {
         Entry entry = streamEntries().findAny().orElse(null);
-        if (entry != null) {
-            removeEntry(entry);
+        if (entry == null) {
+            return null;
         }
-        return entry != null;
+        removeEntry(entry);
+        return entry.bundle.getHeader();
     }
 
     void removeAllBundles() {

@@ -9,7 +9,6 @@ import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.hopproof.log.directory.NetworkKeys;
-import org.hopproof.net.KnownIssue;
 import org.hopproof.relay.bundle.Bundle;
 import org.hopproof.relay.bundle.BundleFrames;
 import org.hopproof.relay.link.Timing;
@@ -108,7 +107,6 @@ class BundleReplicatorTest {
 
     /** The bundle of epoch 1 holds the small relay's spare memory until its retention ends. */
     @Test
-    @KnownIssue
     void refusedExpiringBundleIsFetchedOnceMemoryIsFree() {
         relays.addRelay(0, CAPACITY_BYTES);
         Node smallNode = relays.addRelay(0, 2 * 32 * (16 + Member.SEALED_LENGTH));
@@ -125,6 +123,44 @@ class BundleReplicatorTest {
         assertThat(hasBundle(smallNode, expiring))
                 .as("the expiring bundle is held, with %d bytes in use", smallNode.store.quota.getUsedBytes())
                 .isTrue();
+    }
+
+    /** The other network's predecessor takes the small relay's spare memory for 60 s. */
+    @Test
+    void evictedExpiringBundleIsFetchedOnceMemoryIsFree() {
+        relays.addRelay(0, CAPACITY_BYTES);
+        Node smallNode = relays.addRelay(1, 3 * 32 * (16 + Member.SEALED_LENGTH));
+        Member rotating = relays.addMember(0);
+        Member other = relays.addMember(0);
+        waitUntilSpread(List.of(publishEpoch(rotating, 0, 1, 32), publishEpoch(other, 0, 1, 32)));
+        Bundle expiring = publishExpiringBundle(rotating, 1, 32, Long.MAX_VALUE);
+        waitUntilSpread(List.of(publishEpoch(other, 0, 2, 32)));
+        relays.areHostsSilent = true;
+        relays.advanceMillis(50_000);
+        assertThat(hasBundle(smallNode, expiring)).isFalse();
+
+        assertThat(relays.advanceUntil(() -> hasBundle(smallNode, expiring))).isLessThan(15_000);
+
+        relays.advanceMillis(5_000);
+        long totalBytes = relays.totalBytes;
+        relays.advanceMillis(180_000);
+        assertThat(relays.totalBytes).isEqualTo(totalBytes);
+    }
+
+    @Test
+    void relayWithoutSpareMemorySendsNoQueryForAnExpiringBundle() {
+        relays.addRelay(0, CAPACITY_BYTES);
+        Node smallNode = relays.addRelay(0, 32 * (16 + Member.SEALED_LENGTH));
+        Member member = relays.addMember(0);
+        waitUntilSpread(List.of(publishEpoch(member, 0, 1, 32)));
+        relays.offerBundle(0, member.createExpiringBundle(1, 32, Long.MAX_VALUE));
+        relays.advanceUntil(() -> smallNode.counters.refusedBundles.sum() > 0);
+        relays.advanceMillis(5_000);
+        long totalBytes = relays.totalBytes;
+
+        relays.advanceMillis(180_000);
+
+        assertThat(relays.totalBytes).isEqualTo(totalBytes);
     }
 
     @Test
