@@ -109,15 +109,30 @@ public final class InitCommand implements Callable<Integer> {
         return ExitCode.OK;
     }
 
-    private void checkDirectory(NodeConfig config) throws IOException {
-        NodeFiles files = new NodeFiles(config);
-        // A node that has ever started has a ledger.
-        if (Files.exists(directory.resolve(NodeFiles.CONFIG_NAME))
+    /**
+     * A node that has ever started has a ledger, unless its data is elsewhere or not mounted. This command uses the default
+     * data directory, and creates the host key before the profiles.
+     */
+    private boolean mayBeInterruptedInit(NodeConfig defaults) {
+        NodeConfig existing;
+        try {
+            existing = NodeConfig.load(directory.resolve(NodeFiles.CONFIG_NAME));
+        } catch (IOException | BadInputException e) {
+            // The command writes this file atomically.
+            return false;
+        }
+        NodeFiles files = new NodeFiles(existing);
+        return existing.dataDirectory.equals(defaults.dataDirectory)
+                && (Files.exists(files.getHostKeyFile()) || !Files.exists(files.getProfileFile(Access.ROUTER)))
                 && Stream.of(
                                 Path.of(NodeFiles.ADMISSION_NAME),
                                 Path.of(RejoinFile.FILE_NAME),
-                                files.getLedgerDirectory())
-                        .noneMatch(name -> Files.exists(directory.resolve(name)))) {
+                                files.getLedgerDirectory().toAbsolutePath())
+                        .noneMatch(name -> Files.exists(directory.resolve(name)));
+    }
+
+    private void checkDirectory(NodeConfig config) throws IOException {
+        if (mayBeInterruptedInit(config)) {
             throw new BadInputException(directory.resolve(NodeFiles.CONFIG_NAME) + " already exists, without "
                     + NodeFiles.ADMISSION_NAME
                     + "; if an interrupted 'init' left it, delete the files that it created in "

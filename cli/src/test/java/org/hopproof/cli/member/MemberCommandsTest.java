@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.stream.Stream;
 import org.hopproof.core.BadInputException;
+import org.hopproof.daemon.NodeConfig;
 import org.hopproof.gateway.client.ClientProfile;
 import org.hopproof.log.directory.Admission;
 import org.hopproof.prover.Prover;
@@ -22,6 +23,8 @@ import org.hopproof.prover.store.Access;
 import org.hopproof.prover.store.Backup;
 import org.hopproof.prover.store.NodeStore;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class MemberCommandsTest extends MemberTestBase {
     @Test
@@ -73,6 +76,24 @@ class MemberCommandsTest extends MemberTestBase {
         assertThatThrownBy(() -> runInit("--as", "1", "--directory", nodeDirectory))
                 .hasMessageContaining("interrupted 'init'");
         assertThat(nodeDirectory.resolve("data/node.db")).exists();
+    }
+
+    /** Without a {@code data_directory}, the moved directory stands for a disk that is not mounted. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void initAdvisesNoDeletionOfANodeWhoseDataIsElsewhere(boolean isConfigured) throws IOException {
+        startNode(nodeDirectory);
+        stopNodes();
+        Files.delete(nodeDirectory.resolve("admission.json"));
+        Files.move(nodeDirectory.resolve("data"), nodeDirectory.resolve("state"));
+        if (isConfigured) {
+            NodeConfig config = NodeConfig.load(nodeDirectory.resolve("node.toml"));
+            config.dataDirectory = "state";
+            config.save(nodeDirectory.resolve("node.toml"));
+        }
+
+        assertThatThrownBy(() -> runInit("--as", "1", "--directory", nodeDirectory))
+                .hasMessageEndingWith("node.toml already exists; choose another --directory");
     }
 
     @Test
