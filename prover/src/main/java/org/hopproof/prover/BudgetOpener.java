@@ -182,7 +182,7 @@ final class BudgetOpener {
                 provers.stream().map(prover -> createSpec(prover, directory)).toList();
         BudgetGroup group = BudgetGroup.open(ledgerDirectory, clock, specs, loggedCheckpoint, stateStore);
         for (Fingerprint partner : listPartners()) {
-            store.loadLedgerCopy(partner).ifPresent(copy -> group.observePartnerLedger(partner, copy));
+            store.loadLedgerCopy(partner).ifPresent(copy -> group.loadPartnerCopy(partner, copy));
         }
         // Otherwise the ledger has an account that lacks what its network has paid elsewhere.
         boolean isFormerHostsLedger = hostIndex < 0 && haveCommonHost(directory, carried);

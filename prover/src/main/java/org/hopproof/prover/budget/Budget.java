@@ -207,7 +207,9 @@ public final class Budget {
             long waitingHostCount = remainingHosts.stream()
                     .filter(host -> !host.equals(localHost) && !group.hasAccount(host, asn))
                     .count();
-            limiter.discardSnapshots(remainingHosts);
+            if (limiter.discardSnapshots(remainingHosts)) {
+                group.recordSnapshotDiscard();
+            }
             setShare(remainingSlot, remainingHosts.size(), (int) waitingHostCount);
         }
         setShare(Math.max(0, hosts.indexOf(localHost)), Math.max(1, hosts.size()));

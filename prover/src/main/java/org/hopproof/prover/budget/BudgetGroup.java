@@ -18,6 +18,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
@@ -67,6 +68,7 @@ public final class BudgetGroup implements Closeable {
     private final Map<Fingerprint, Set<Integer>> partnerAccounts = new ConcurrentHashMap<>();
 
     private final Set<Integer> departedAsns = ConcurrentHashMap.newKeySet();
+    private final AtomicLong snapshotDiscardCount = new AtomicLong();
 
     private long countersClearedMillis;
     private volatile long coarseWallMillis;
@@ -231,6 +233,24 @@ public final class BudgetGroup implements Closeable {
                 (budget, snapshot) -> budget.getLimiter().mergeFreeSubjects(snapshot));
     }
 
+    /** Returns another host's {@code export} with its times on this ledger's clock, so that a stored copy shows its age. */
+    public byte[] convertToLocalClock(byte[] export) {
+        return LedgerExport.encode(LedgerExport.decode(export, ledger.getTimeMillis()));
+    }
+
+    /**
+     * Recalls what {@code partner} had spent and in which networks it had its share, after a restart.
+     *
+     * @param copy a result of {@link #convertToLocalClock}. One that is ahead of the ledger's clock counts as new
+     */
+    public void loadPartnerCopy(Fingerprint partner, byte[] copy) {
+        observePartnerLedger(partner, copy);
+        long receivedMillis = Math.min(LedgerExport.readTimeMillis(copy), ledger.getTimeMillis());
+        importAccounts(
+                LedgerExport.decode(copy, receivedMillis),
+                (budget, snapshot) -> budget.getLimiter().observePartnerShare(snapshot));
+    }
+
     /** Records in which networks {@code partner} has taken up its share, according to its {@code export}. */
     public void observePartnerLedger(Fingerprint partner, byte[] export) {
         List<LedgerEntry> entries = LedgerExport.decode(export, 0).entries();
@@ -279,6 +299,15 @@ public final class BudgetGroup implements Closeable {
         Content content = LedgerExport.decode(export, ledger.getTimeMillis());
         return importAccounts(
                 content, (budget, snapshot) -> budget.inheritAccount(partner, snapshot, content.checkpoint() > 0));
+    }
+
+    /** Returns a number that rises whenever an export that {@link #inheritLedger} has received is needed again. */
+    public long getSnapshotDiscardCount() {
+        return snapshotDiscardCount.get();
+    }
+
+    void recordSnapshotDiscard() {
+        snapshotDiscardCount.incrementAndGet();
     }
 
     private CompletableFuture<?> importAccounts(Content content, BiConsumer<Budget, List<LedgerEntry>> importer) {

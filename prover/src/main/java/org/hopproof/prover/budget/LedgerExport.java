@@ -23,6 +23,11 @@ final class LedgerExport {
         return buffer.array();
     }
 
+    /** Returns what the clock of the times in {@code encoded} read at the export. */
+    static long readTimeMillis(byte[] encoded) {
+        return encoded.length < HEADER_LENGTH ? 0 : ByteBuffer.wrap(encoded).getLong(1);
+    }
+
     /** Returns the content with its times moved to a ledger clock that now reads {@code nowMillis}. */
     static Content decode(byte[] encoded, long nowMillis) {
         ByteBuffer buffer = ByteBuffer.wrap(encoded);

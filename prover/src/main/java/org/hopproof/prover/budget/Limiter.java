@@ -255,7 +255,8 @@ final class Limiter {
         PartnerShares known = limit < BudgetSettings.MIN_CHARGE_LIMIT ? PartnerShares.UNKNOWN : partnerShares;
         return limit <= getQuerierChargeLimit()
                 && isBucketEmpty(ALL_QUERIERS)
-                && known.hasOpenShare(account.share, settings.computeChargeLimit(), ledger.getTimeMillis());
+                && known.hasOpenShare(
+                        account.share, account.resetMillis, settings.computeChargeLimit(), ledger.getTimeMillis());
     }
 
     /** Brings the limits up to the ledger's clock. */
@@ -373,7 +374,7 @@ final class Limiter {
 
     /**
      * Adopts the free subjects of another ledger's snapshot of this account, with their queriers for the report, and the
-     * public subjects that no reset has ended. It also notes what that ledger has spent.
+     * public subjects that no reset has ended.
      */
     synchronized void mergeFreeSubjects(List<LedgerEntry> snapshot) {
         int previousFreeCount = account.freeSubjects.getSize();
@@ -398,6 +399,11 @@ final class Limiter {
         if (account.freeSubjects.getSize() > previousFreeCount) {
             publishFreeSubjects();
         }
+        observePartnerShare(snapshot);
+    }
+
+    /** Notes what another host has spent, according to its {@code snapshot} of this account. */
+    synchronized void observePartnerShare(List<LedgerEntry> snapshot) {
         partnerShares = partnerShares.withSnapshot(snapshot);
         refreshBuckets();
     }
@@ -450,11 +456,16 @@ final class Limiter {
         }
     }
 
-    /** Forgets the snapshots of hosts other than {@code hosts}, and those that do not show their share. */
-    synchronized void discardSnapshots(List<Fingerprint> hosts) {
+    /**
+     * Forgets the snapshots of hosts other than {@code hosts}, and those that do not show their share. Returns whether it
+     * forgot any.
+     */
+    synchronized boolean discardSnapshots(List<Fingerprint> hosts) {
+        int previousCount = partnerSnapshots.size();
         partnerSnapshots = partnerSnapshots.entrySet().stream()
                 .filter(entry -> hosts.contains(entry.getKey()) && readHostCount(entry.getValue()) > 0)
                 .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue));
+        return partnerSnapshots.size() < previousCount;
     }
 
     private static boolean isLost(List<LedgerEntry> snapshot) {

@@ -13,10 +13,16 @@ import org.hopproof.prover.budget.LedgerEntry.EntryType;
  * What the other hosts of a network have spent of their charges, by their last snapshots. It never admits a
  * question. Immutable.
  *
- * @param refillEndMillis by share, without forfeited parts, the ledger time at which that share is full again
+ * @param buckets by share, without forfeited parts
  */
-record PartnerShares(Map<Share, Long> refillEndMillis) {
+record PartnerShares(Map<Share, Bucket> buckets) {
     static final PartnerShares UNKNOWN = new PartnerShares(Map.of());
+
+    /**
+     * @param resetMillis the latest reset that the share's host had applied
+     * @param refillEndMillis the ledger time at which the share is full again
+     */
+    record Bucket(long resetMillis, long refillEndMillis) {}
 
     private static long readRefillEndMillis(List<LedgerEntry> snapshot) {
         return snapshot.stream()
@@ -50,25 +56,28 @@ record PartnerShares(Map<Share, Long> refillEndMillis) {
 
     PartnerShares withSnapshot(List<LedgerEntry> snapshot) {
         long endMillis = readRefillEndMillis(snapshot);
-        Map<Share, Long> changed = new HashMap<>(refillEndMillis);
+        Map<Share, Bucket> changed = new HashMap<>(buckets);
         snapshot.stream()
                 .filter(entry -> entry.type() == EntryType.RESET)
-                .forEach(entry -> changed.put(Share.fromEntry(entry).withForfeitedParts(0), endMillis));
+                .forEach(entry -> changed.put(
+                        Share.fromEntry(entry).withForfeitedParts(0), new Bucket(entry.timeMillis(), endMillis)));
         return new PartnerShares(Map.copyOf(changed));
     }
 
     /**
      * Returns whether another host than that of {@code ownShare} has at least {@link BudgetSettings#MIN_CHARGE_LIMIT} of
-     * {@code chargeLimit}, and is not known to have spent them all.
+     * {@code chargeLimit}, and is not known to have spent them all since the reset at {@code resetMillis}.
      */
-    boolean hasOpenShare(Share ownShare, int chargeLimit, long nowMillis) {
+    boolean hasOpenShare(Share ownShare, long resetMillis, int chargeLimit, long nowMillis) {
         for (int slot = 0; slot < ownShare.hostCount(); slot++) {
             Share share = new Share(slot, ownShare.hostCount(), 0);
             int limit = share.divideLimit(chargeLimit);
+            Bucket bucket = buckets.get(share);
             if (slot != ownShare.hostSlot()
                     && limit >= BudgetSettings.MIN_CHARGE_LIMIT
-                    && refillEndMillis.getOrDefault(share, nowMillis) - nowMillis
-                            <= (limit - 1) * (WINDOW_MILLIS / limit)) {
+                    && (bucket == null
+                            || bucket.resetMillis() < resetMillis
+                            || bucket.refillEndMillis() - nowMillis <= (limit - 1) * (WINDOW_MILLIS / limit))) {
                 return true;
             }
         }

@@ -37,7 +37,7 @@ final class Messages {
      *
      * @param processId random for each start of the sender, so that the receiver sees a restart
      * @param height the sender's log height, which the receiver reaches before it merges
-     * @param needsLedgers whether the sender has yet to get its ledger back since it started
+     * @param needsLedgers whether the sender has yet to get its ledger back since it started, or needs the receiver's again
      * @param ledger the sender's ledger, if it has changed
      */
     record Request(

@@ -40,6 +40,9 @@ final class PartnerLink implements AutoCloseable {
     private boolean needsLedgers = true;
     private boolean isCalling;
 
+    /** {@link BudgetGroup#getSnapshotDiscardCount} before the last request that the partner answered with its ledger. */
+    private long answeredDiscardCount;
+
     PartnerLink(Partner partner, RpcClient client, Replicator.Local local, Executor thread, Runnable idleListener) {
         this.partner = partner;
         this.client = client;
@@ -137,10 +140,11 @@ final class PartnerLink implements AutoCloseable {
                 .toList();
         // Read after the networks, so that it is at least the height at which they were made.
         long currentHeight = height.getAsLong();
+        long discardCount = budgets.getSnapshotDiscardCount();
         Request request = new Request(
                 processId,
                 currentHeight,
-                needsLedgers,
+                needsLedgers || discardCount != answeredDiscardCount,
                 sendsLedger ? budgets.exportLedger(partner.sharedAsns::contains) : null,
                 networks);
         isCalling = true;
@@ -156,21 +160,22 @@ final class PartnerLink implements AutoCloseable {
                             sentLedgerVersion = sendsLedger ? ledgerVersion : sentLedgerVersion;
                             observeProcess(response.processId());
                             return CompletableFuture.allOf(
-                                    restoreLedger(response, budgets), negotiateFormat(response.processId()));
+                                    restoreLedger(response, budgets, discardCount),
+                                    negotiateFormat(response.processId()));
                         },
                         thread)
                 .whenCompleteAsync((unused, failure) -> finishCall(failure, !changes.isEmpty()), thread);
     }
 
     /** A host that has never checkpointed starts with its partners' spent fraction, so a new standby refills nothing. */
-    private CompletableFuture<?> restoreLedger(Response response, BudgetGroup budgets) {
+    private CompletableFuture<?> restoreLedger(Response response, BudgetGroup budgets, long discardCount) {
         byte[] own = response.requesterLedger();
         byte[] partners = response.responderLedger();
         if (partners == null) {
             return CompletableFuture.completedFuture(null);
         }
         CompletableFuture<?> restored = CompletableFuture.completedFuture(null);
-        if (own != null) {
+        if (own != null && needsLedgers) {
             restored = budgets.restoreLedger(own);
         }
         if (!local.hasLoggedLedger()) {
@@ -178,7 +183,12 @@ final class PartnerLink implements AutoCloseable {
                     unused -> budgets.inheritLedger(partner.getHost().fingerprint(), partners));
         }
         return restored.thenCompose(unused -> budgets.mergeFreeSubjects(partners))
-                .thenRunAsync(() -> needsLedgers = false, thread);
+                .thenRunAsync(
+                        () -> {
+                            needsLedgers = false;
+                            answeredDiscardCount = discardCount;
+                        },
+                        thread);
     }
 
     private void finishCall(@Nullable Throwable failure, boolean hasChanges) {

@@ -392,7 +392,7 @@ public final class Replicator implements AutoCloseable {
             if (ledger == null) {
                 return CompletableFuture.completedFuture(response);
             }
-            store.saveLedgerCopy(client, ledger);
+            store.saveLedgerCopy(client, budgets.convertToLocalClock(ledger));
             budgets.observePartnerLedger(client, ledger);
             // A new host that waited for a failed one starts from the ledger that follows its removal.
             CompletableFuture<?> inherited = local.hasLoggedLedger()

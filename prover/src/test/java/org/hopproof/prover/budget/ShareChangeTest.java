@@ -22,7 +22,6 @@ import java.util.Set;
 import java.util.stream.IntStream;
 import org.hopproof.net.FileTrees;
 import org.hopproof.net.Fingerprint;
-import org.hopproof.net.KnownIssue;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -144,22 +143,6 @@ class ShareChangeTest {
                                 .sendQuestion(QUERIER + index, CHARGEABLE[index])
                                 .isAnswered()))
                 .hasSize(4 - removedHostChargeCount);
-    }
-
-    @Test
-    @KnownIssue // The removal discards the snapshot of version 0.3.0, and nothing requests another.
-    void aReplacementBesideVersion030InheritsIfItJoinsBeforeTheRemoval() throws IOException {
-        addHosts(2);
-        byte[] legacyLedger = exportLegacyLedger(hosts.get(0));
-        BudgetFixture replacement = addLostHost();
-        replacement
-                .group
-                .inheritLedger(assignedHosts.get(replacement).get(0), legacyLedger)
-                .join();
-
-        removeHost(1);
-
-        assertThat(replacement.getStatus()).isNotEqualTo(BudgetReport.Status.LEDGER_LOST);
     }
 
     @Test

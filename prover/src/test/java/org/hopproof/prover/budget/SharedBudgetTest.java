@@ -16,7 +16,6 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.hopproof.core.BadInputException;
 import org.hopproof.net.Fingerprint;
-import org.hopproof.net.KnownIssue;
 import org.hopproof.transport.Refusal;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -144,20 +143,45 @@ class SharedBudgetTest extends BudgetTestBase {
     }
 
     @Test
-    @KnownIssue // What the other hosts have spent is only in memory, and an unknown share counts as open.
     void spentBudgetOfThreeHostsStaysExceededAfterARestart() throws IOException {
+        byte[] storedCopy = spendSecondOfThreeShares();
+        fixture.spendBudget();
+
+        assertThat(restartWithCopy(storedCopy)).isEqualTo(Refusal.BUDGET_EXCEEDED);
+    }
+
+    @Test
+    void storedCopyRefillsFromTheTimeOfItsReceipt() throws IOException {
+        byte[] storedCopy = spendSecondOfThreeShares();
+        fixture.advanceTime(BudgetSettings.WINDOW.dividedBy(2));
+        fixture.spendBudget();
+
+        assertThat(restartWithCopy(storedCopy)).isEqualTo(Refusal.UNAVAILABLE);
+    }
+
+    @Test
+    void storedCopyFromBeforeAResetDoesNotCount() throws IOException {
+        byte[] storedCopy = spendSecondOfThreeShares();
+        fixture.budget.reset().join();
+        fixture.spendBudget();
+
+        assertThat(restartWithCopy(storedCopy)).isEqualTo(Refusal.UNAVAILABLE);
+    }
+
+    /** Returns the copy that the first host stores. */
+    private byte[] spendSecondOfThreeShares() {
         fixture.budget.setShare(0, 3);
         standby.budget.setShare(1, 3);
-        fixture.spendBudget();
         standby.spendBudget();
-        byte[] storedCopy = exportLedger(standby);
-        fixture.group.mergeFreeSubjects(storedCopy).join();
+        return fixture.group.convertToLocalClock(exportLedger(standby));
+    }
 
+    /** Returns the first host's refusal of a question without a token. */
+    private Refusal restartWithCopy(byte[] storedCopy) throws IOException {
         fixture.restart();
-        fixture.group.observePartnerLedger(new Fingerprint("%064x".formatted(1)), storedCopy);
+        fixture.group.loadPartnerCopy(new Fingerprint("%064x".formatted(1)), storedCopy);
         fixture.budget.setShare(0, 3);
-
-        assertThat(fixture.sendQuestion(QUERIER, PROVIDER).refusal()).isEqualTo(Refusal.BUDGET_EXCEEDED);
+        return fixture.sendQuestion(QUERIER, PROVIDER).refusal();
     }
 
     @Test
