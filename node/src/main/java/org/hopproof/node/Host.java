@@ -76,7 +76,10 @@ public final class Host implements Closeable {
         nodes = provers.getProvers().stream()
                 .map(prover -> new Node(
                         prover,
-                        verifiers.createVerifier(prover.getAsn(), epoch -> answerCheck.findCommitted(prover, epoch))))
+                        verifiers.createVerifier(
+                                prover.getAsn(),
+                                epoch -> answerCheck.findCommitted(prover, epoch),
+                                () -> answerCheck.getOutOfSyncMillis(prover))))
                 .toList();
         nodes.forEach(node -> nodesByAsn.put(node.getAsn(), node));
         provers.whenReady().whenComplete((unused, failure) -> {

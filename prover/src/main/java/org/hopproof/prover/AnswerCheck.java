@@ -89,6 +89,11 @@ public final class AnswerCheck {
 
     /** Returns whether the host may lack a change of customers that was acknowledged {@code graceMillis} ago. */
     private boolean isOutOfSync(Prover prover, long graceMillis) {
+        return getOutOfSyncMillis(prover) >= graceMillis;
+    }
+
+    /** Returns the greatest age of a change of customers that the host may lack, or 0 if the mirror shows it in sync. */
+    public long getOutOfSyncMillis(Prover prover) {
         // Read first, so that the mirror's view is not the older one.
         LogView applied = appliedView.get();
         Directory directory = mirror.getView().directory();
@@ -96,9 +101,9 @@ public final class AnswerCheck {
         LoggedNetwork logged =
                 directory.sharesNetworks(applied.directory()) ? null : LoggedNetwork.find(directory, prover.getAsn());
         if (logged == null ? status.isInSync() : logged.isInSync(prover.getNetwork(), host)) {
-            return false;
+            return 0;
         }
-        return status.lastView() == null || status.lastView().getAgeMillis(clock) >= graceMillis;
+        return status.lastView() == null ? Long.MAX_VALUE : status.lastView().getAgeMillis(clock);
     }
 
     /**

@@ -68,7 +68,9 @@ class InSyncSetTest extends StandbyTestBase {
         for (int seconds = 0; seconds < 21; seconds++) {
             boolean isServing = check.isServing(prover);
             boolean isDeciding = check.findCommitted(prover, 1) != null;
+            long outOfSyncMillis = check.getOutOfSyncMillis(prover);
             long ageMillis = prover.getInSyncStatus().lastView().getAgeMillis(fixture.clock);
+            assertThat(outOfSyncMillis).isBetween(1_000L * seconds, ageMillis);
             assertThat(isServing || ageMillis >= 15_000).isTrue();
             assertThat(isDeciding || ageMillis >= 20_000).isTrue();
             assertThat(isServing && seconds >= 15).isFalse();

@@ -11,8 +11,6 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiFunction;
-import java.util.function.IntFunction;
-import org.hopproof.core.commitment.OwnCommitment;
 import org.hopproof.core.path.Update;
 import org.hopproof.core.policy.Policy;
 import org.hopproof.core.verdict.Answer;
@@ -41,10 +39,10 @@ public final class NetworkVerifier implements Verifier, WatchedTable {
     private @Nullable List<EventLoop> eventLoops;
     private @Nullable AnswerCache cache;
 
-    NetworkVerifier(int asn, IntFunction<@Nullable OwnCommitment> commitmentsByEpoch, VerifierGroup group) {
+    NetworkVerifier(int asn, OwnPolicy ownPolicy, VerifierGroup group) {
         this.asn = asn;
         this.group = group;
-        ownPolicy = new OwnPolicy(asn, commitmentsByEpoch);
+        this.ownPolicy = ownPolicy;
     }
 
     @Override

@@ -10,6 +10,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.function.IntFunction;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import org.hopproof.core.Labels;
@@ -23,6 +24,7 @@ import org.hopproof.transport.QuestionSender;
 import org.hopproof.transport.SealedAnswerSource;
 import org.hopproof.verifier.cache.HeapBudget;
 import org.hopproof.verifier.cache.MemoryLimit;
+import org.hopproof.verifier.evaluation.OwnPolicy;
 import org.hopproof.verifier.evaluation.Pipeline;
 import org.hopproof.verifier.fetch.AnswerSources;
 import org.hopproof.verifier.fetch.LogReader;
@@ -73,9 +75,21 @@ public final class VerifierGroup {
         }
     }
 
-    /** Creates the verifier of {@code asn}. {@code commitmentsByEpoch} gives that network's own commitments. */
+    /** Creates the verifier of {@code asn}, on a host that has all changes of its customers. */
     public NetworkVerifier createVerifier(int asn, IntFunction<@Nullable OwnCommitment> commitmentsByEpoch) {
-        return new NetworkVerifier(asn, commitmentsByEpoch, this);
+        return createVerifier(asn, commitmentsByEpoch, () -> 0);
+    }
+
+    /**
+     * Creates the verifier of {@code asn}.
+     *
+     * @param commitmentsByEpoch gives that network's own commitments
+     * @param outOfSyncMillis gives the greatest age of a change of customers that they may lack, or 0 if the last sync of
+     *     the log showed the host in sync
+     */
+    public NetworkVerifier createVerifier(
+            int asn, IntFunction<@Nullable OwnCommitment> commitmentsByEpoch, LongSupplier outOfSyncMillis) {
+        return new NetworkVerifier(asn, new OwnPolicy(asn, commitmentsByEpoch, outOfSyncMillis), this);
     }
 
     public HeapBudget getHeapBudget() {

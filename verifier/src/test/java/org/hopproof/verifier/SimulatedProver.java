@@ -122,6 +122,12 @@ final class SimulatedProver {
         return tree.getRoot();
     }
 
+    /** Adopts a policy that differs only in its customers, without a new epoch. */
+    void replaceCustomers(Policy newPolicy) {
+        policy = newPolicy;
+        ownCommitment = null;
+    }
+
     /** Returns whether the budget plays no part in {@code question}. */
     boolean isFree(Question question) {
         return hasValidToken(question) || (question.subject == question.prover && !isPreviousRelease);

@@ -133,6 +133,11 @@ public final class LogReader {
         return isUsable;
     }
 
+    /** Returns the monotonic time at which the view's sync was sent. */
+    public long getSyncMillis() {
+        return toMillis(view.syncSendMonotonicNanos());
+    }
+
     /** Returns the monotonic time of the last {@link #refresh}. */
     public long getNowMillis() {
         return nowMillis;

@@ -15,6 +15,7 @@ import it.unimi.dsi.fastutil.longs.LongOpenCustomHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.ThreadLocalRandom;
 import org.hopproof.core.crypto.SecretHash;
 import org.hopproof.core.path.Role;
@@ -182,6 +183,10 @@ final class RouteRefresher {
     private final List<Scan> scans = new ArrayList<>();
 
     private OwnPolicy.@Nullable Snapshot lastSnapshot;
+
+    /** {@link #lastSnapshot} has every change that was acknowledged before this time. */
+    private int lastSnapshotMillis;
+
     private int lastOutcomeCount;
     private boolean wasLogUsable;
 
@@ -218,6 +223,7 @@ final class RouteRefresher {
         failedPaths = new RetryQueue(paths, RETRY);
         tokenlessPaths = new RetryQueue(paths, LACKS_TOKEN);
         postponedPaths = new RetryQueue(paths, POSTPONED);
+        lastSnapshotMillis = readOwnSyncMillis();
         lastSnapshot = ownPolicy.findSnapshot(log.getDirectory());
         wasLogUsable = log.isUsable();
     }
@@ -244,12 +250,25 @@ final class RouteRefresher {
         changes.deadline.setIfEarlier(getNowMillis() + scanMillis);
     }
 
-    /** Follows {@link #refreshAllPaths}. A standby may learn an own change 20 s late, so no epoch's expiry may prolong it. */
+    /**
+     * Follows {@link #refreshAllPaths}. A standby may learn an own change 20 s late, so its deadline counts from {@link
+     * #lastSnapshotMillis}, and no epoch's expiry may prolong it.
+     */
     private void recordOwnChange(Policy previousPolicy) {
-        if (waitingChanges != null && waitingChanges.previousPolicy == null) {
-            waitingChanges.previousPolicy = previousPolicy;
-            waitingChanges.ownExpiryMillis = getNowMillis() + REFRESH_MARGIN_MILLIS;
+        Changes changes = Objects.requireNonNull(waitingChanges);
+        int remainingMillis = DEADLINE_MILLIS - (wasLogUsable ? getNowMillis() - lastSnapshotMillis : 0);
+        changes.deadline.setIfEarlier(getNowMillis() + remainingMillis);
+        if (changes.previousPolicy == null) {
+            changes.previousPolicy = previousPolicy;
+            changes.ownExpiryMillis =
+                    getNowMillis() + Math.min(REFRESH_MARGIN_MILLIS, remainingMillis - EXPIRY_SCAN_MILLIS);
         }
+    }
+
+    /** Returns a time before which the next snapshot has every acknowledged change. An exclusion shows only in the log. */
+    private int readOwnSyncMillis() {
+        long outOfSyncMillis = Math.min(ownPolicy.getOutOfSyncMillis(), DEADLINE_MILLIS);
+        return (int) Math.min(log.getSyncMillis(), log.getNowMillis() - outOfSyncMillis);
     }
 
     /** Retries a path that lacks a link token or a peer claim. It waits twice as long while the cache gets no new answer. */
@@ -360,6 +379,7 @@ final class RouteRefresher {
     @SuppressWarnings("ReferenceEquality")
     void startScanIfDue(long expiryScanMillis) {
         int nowMillis = getNowMillis();
+        int snapshotMillis = readOwnSyncMillis();
         OwnPolicy.Snapshot snapshot = ownPolicy.findSnapshot(log.getDirectory());
         if (wasLogUsable && !log.isUsable()) {
             refreshAllPaths(STALE_LOG_SCAN_MILLIS);
@@ -370,6 +390,7 @@ final class RouteRefresher {
             recordOwnChange(lastSnapshot.getPolicy());
         }
         lastSnapshot = snapshot;
+        lastSnapshotMillis = snapshotMillis;
         wasLogUsable = log.isUsable();
         scanEstimateMillis = (int) Math.min(expiryScanMillis, DEADLINE_MILLIS);
         if (paths.getExpiringPathCount() == 0) {
