@@ -13,6 +13,8 @@ Now take one that has grown to three, restore that same machine's image from bef
 marker of a current disk is gone in both, and it receives the same messages. So it resumes in both after the same time, and acknowledges the append of a client whose file is equally old.
 A longer wait only moves that time. Only a log of one replica that never resumes without its operator would avoid it, and then the operator decides from the same files.
 
+**Narrowed.** A running host that has read more than that replica has [moves on to another](bug-client-stays-on-forked-replica.md) at its next sync. An append before that sync, and a process that starts and picks that replica, still use the fork.
+
 **Not done.** The other replicas could present the signed list of replicas, and clients with a current file could ask a second replica before they trust one. Each needs a new message or a further round trip
 for every client, and neither covers the run above. The manual instead says to replace the first replica in a growth. Its old image then has a key that no current file lists.
 

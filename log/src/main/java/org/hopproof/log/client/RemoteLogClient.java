@@ -158,6 +158,8 @@ public final class RemoteLogClient implements LogClient {
 
     private CompletableFuture<Directory> applyResponse(Directory known, SyncResponse response, HostRecord server) {
         if (!response.ancestor().equals(known.getHead())) {
+            // This replica may lead alone from an old image of its machine, while the others have the log.
+            selectNextReplica();
             return CompletableFuture.failedFuture(new ForkException(known.getHead(), response.ancestor()));
         }
         Directory directory = response.applyTo(known);

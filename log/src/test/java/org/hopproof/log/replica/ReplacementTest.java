@@ -6,9 +6,14 @@ import io.microraft.MembershipChangeMode;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.hopproof.log.client.ForkException;
 import org.hopproof.log.client.RemoteLogClient;
+import org.hopproof.log.directory.Directory;
 import org.hopproof.log.directory.Federation;
 import org.hopproof.log.storage.RaftImage;
+import org.hopproof.net.Clock;
+import org.hopproof.net.Environment;
 import org.hopproof.net.KnownIssue;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -48,6 +53,36 @@ class ReplacementTest {
                     () -> restored.isLeader() || restored.getStatus().detail().contains("waiting"));
 
             assertThat(restored.isLeader()).isFalse();
+        }
+    }
+
+    @Test
+    void clientThatHasReadMoreLeavesAReplicaThatLeadsAlone() throws IOException {
+        try (TestGroup group = new TestGroup(root, 1)) {
+            growAndRestoreFirstDisk(group);
+            group.start(0);
+            group.readFrom(0);
+            Directory known = group.readFrom(1);
+            AtomicBoolean isMajorityCutOff = new AtomicBoolean(true);
+            RemoteLogClient client = group.registerClient(RemoteLogClient.createForOperator(
+                    known.getFederation(), group.federationKey, new Environment(Clock.SYSTEM, (target, pipeline) -> {
+                        if (isMajorityCutOff.get()
+                                && !target.equals(group.records.get(0).address())) {
+                            pipeline.close();
+                        }
+                    })));
+            TestGroup.waitUntil(
+                    "the client reports the fork",
+                    () -> client.sync(known)
+                            .handle((unused, failure) -> failure != null && failure.getCause() instanceof ForkException)
+                            .join());
+
+            isMajorityCutOff.set(false);
+            TestGroup.waitUntil(
+                    "the client reads the majority's log",
+                    () -> client.sync(known)
+                            .handle((unused, failure) -> failure == null)
+                            .join());
         }
     }
 
