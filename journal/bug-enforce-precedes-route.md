@@ -9,3 +9,4 @@ A model found it while testing a49c5a72 on FRR and BIRD; 0.3.0 has it too. All 2
 **Cost.** Such a leak stays in use for up to 2 s after the switch.
 
 **Tests:** `AlternativesTest.theEndOfReportOnlyWaitsForAnotherRoutersRoute` and `aPrefixOverTheLimitStaysCountedAndThenWaitsForAnotherRoutersRoute`; `DifferentialTest` (`CONFEDERATION`).
+That scenario passes only after a switch without any withdrawal, and fails on one within the 2 s. It is reported as skipped if a loaded machine gives three switches only later ones.

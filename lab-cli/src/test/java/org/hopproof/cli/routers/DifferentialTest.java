@@ -2,11 +2,13 @@ package org.hopproof.cli.routers;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assertions.assertAll;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -47,6 +49,8 @@ class DifferentialTest {
 
     /** How long a rejection waits for another router's valid route. */
     private static final Duration DEFERRAL_TIMEOUT = Duration.ofSeconds(2);
+
+    private static final int MAX_MODE_CHANGE_COUNT = 3;
 
     private static final String SUMMARY_PREFIX = "10.0.0.0/18";
     private static final String RESTART_ROUTER = "restart router";
@@ -258,9 +262,10 @@ class DifferentialTest {
             network.start(lab);
             configureNetwork(network);
         });
+        Set<RouterKind> uncheckedKinds = Set.of();
         if (scenario == Scenario.CONFEDERATION) {
             lab.setMemberListeners(hostNames.get(0), networks.values());
-            checkStartOfEnforcement(kinds, hostNames.get(0));
+            uncheckedKinds = checkStartOfEnforcement(kinds, hostNames.get(0));
         }
         boolean isHealthy = true;
         for (int step = 0; step < scenario.faults.size(); step++) {
@@ -300,6 +305,7 @@ class DifferentialTest {
                 }
             }
         }
+        assumeTrue(uncheckedKinds.isEmpty(), "each start of enforcement reached a timeout for " + uncheckedKinds);
     }
 
     private void configureNetwork(BorderNetwork network) throws IOException {
@@ -347,10 +353,10 @@ class DifferentialTest {
     }
 
     /**
-     * The reference's customers lose no route when leaks go out of use. A rejection waits for another router's valid route
-     * only until a timeout, which a loaded machine can reach, so later withdrawals are not counted.
+     * The reference's customers lose no route when leaks go out of use. Returns the kinds for which each change of the
+     * mode was inconclusive.
      */
-    private void checkStartOfEnforcement(List<RouterKind> kinds, String hostName) throws IOException {
+    private Set<RouterKind> checkStartOfEnforcement(List<RouterKind> kinds, String hostName) throws IOException {
         List<String> prefixes = IntStream.range(0, 40)
                 .mapToObj(number -> "10.100." + number + ".0/24")
                 .toList();
@@ -370,6 +376,21 @@ class DifferentialTest {
             networks.get(kind).waitForNodeRoutes(0, false, prefixes);
             waitForEqualStates(kind, markers, Set.of(), "before report-only");
         }
+        Set<RouterKind> uncheckedKinds = EnumSet.copyOf(kinds);
+        for (int count = 0; count < MAX_MODE_CHANGE_COUNT && !uncheckedKinds.isEmpty(); count++) {
+            uncheckedKinds.removeAll(checkModeChange(kinds, hostName, prefixes, markers));
+        }
+        announcements.clear();
+        return uncheckedKinds;
+    }
+
+    /**
+     * Changes the mode to report-only and back, and returns the kinds whose customers got no withdrawal. One before
+     * {@link #DEFERRAL_TIMEOUT} fails the test. A later one is inconclusive, since a loaded machine can reach that timeout.
+     */
+    private List<RouterKind> checkModeChange(
+            List<RouterKind> kinds, String hostName, List<String> prefixes, List<Announcement> markers)
+            throws IOException {
         long sessionCount = lab.countEstablishedSessions(hostName);
         lab.runHopproof("enforcement mode report-only --as 64510");
         Map<RouterKind, Long> initialCounts = new HashMap<>();
@@ -401,12 +422,17 @@ class DifferentialTest {
             waitForEqualStates(kind, markers, Set.of(), "after report-only");
         }
         // If a hold timer has expired meanwhile, the node may have lacked the valid routes.
-        if (lab.countEstablishedSessions(hostName) == sessionCount) {
-            assertThat(counts)
-                    .as("the withdrawals beyond those of the reference")
-                    .isEqualTo(initialCounts);
+        if (lab.countEstablishedSessions(hostName) != sessionCount) {
+            return List.of();
         }
-        announcements.clear();
+        assertThat(counts).as("the withdrawals beyond those of the reference").isEqualTo(initialCounts);
+        List<RouterKind> checkedKinds = new ArrayList<>();
+        for (RouterKind kind : kinds) {
+            if (countExtraWithdrawals(kind) == initialCounts.get(kind)) {
+                checkedKinds.add(kind);
+            }
+        }
+        return checkedKinds;
     }
 
     private long countExtraWithdrawals(RouterKind kind) throws IOException {
