@@ -2,9 +2,12 @@
 
 A model found it while testing 87acd770 on FRR 8.4.4 and 10.3. The aggregate's own map set large communities without `additive` before the call. The node gave no warning.
 
-**Cause.** `HOPPROOF-AGGREGATE` deletes `local-AS` only beside a rejection's large community, which the own map had replaced. It still adds `7909:7`, which disables the [fallback](bug-as-set-aggregate.md).
+**Cause.** `HOPPROOF-AGGREGATE` deleted `local-AS` only beside a rejection's large community, which the own map had replaced. It still added `7909:7`, which disables the [fallback](bug-as-set-aggregate.md).
 
-**Fix.** Only the advice changed: the manual and `frr.conf` now require `additive`. **Open:** a map that replaces the large communities before the call still loses its aggregate while a leak lies inside.
-Deleting `local-AS` unconditionally was not tried, because it would announce an aggregate that has this community on purpose.
+**Fix.** A rejection also has the standard community `65535:7908`, and the map deletes `local-AS` beside either mark. A map that replaces the standard communities removes `local-AS` along with that mark.
+Six own maps that replace, clear, add or delete communities kept their aggregates and had their leaks rejected, on both versions.
+Deleting `local-AS` unconditionally would announce an aggregate that has this community on purpose.
 
-**Test:** `AggregateTest.anAggregateWithTheRouteMapThatInheritsFromARejectionKeepsItsLeak`, an expected failure.
+**Cost.** Four bytes for each rejection in FRR, and one more route map entry for each change of an aggregate. An own map that deletes both marks and keeps `local-AS` still loses its aggregate (from reading); the manual forbids that.
+
+**Test:** `FrrRecoveryTest.announcesAnAsSetAggregateWhoseOwnMapReplacesItsLargeCommunities`.

@@ -1,13 +1,13 @@
-# Leaks stayed in use inside an `as-set` aggregate that no rejection could withdraw
+# Leaks stay in use inside an `as-set` aggregate that lacks `HOPPROOF-AGGREGATE`, even if no rejection could withdraw it (open)
 
-A model found it while testing 74dbd1ee on FRR 8.4.4 and 10.3. It was in no release. The aggregate's own route map replaced its standard and large communities.
+A model found it while testing 74dbd1ee on FRR 8.4.4 and 10.3. The aggregate's own route map replaced its standard and large communities. The node alerts. In 0.3.0 those leaks were rejected.
 
-**Cause.** The [fallback](bug-as-set-aggregate.md) inferred inheritance from the missing mark of `HOPPROOF-AGGREGATE` alone.
+**Cause.** The [fallback](bug-as-set-aggregate.md) infers inheritance from the missing mark of `HOPPROOF-AGGREGATE`.
 
-**Fix.** An aggregate is exempt if it has standard communities, and no `local-AS`, verdict, neighbor or import token. Once its prefix has failed that test, it counts for the rest of the session,
-because withdrawing a rejection also withdraws the evidence.
+**Tried and undone:** exempting an aggregate with standard communities and no inherited large one. [A leak then withdrew other aggregates](bug-aggregate-exemption.md), which is worse.
+An aggregate with a community of its own map reaches the node exactly as one that inherited it, so only a rejection tells them apart.
+A probe route without `local-AS` was considered and not run: it would have to stay inside the aggregate to notice a changed map, and would keep the aggregate announced after its last route.
 
-**Cost.** A map that replaces only the large communities can pass the test, and the session's first rejection inside then withdraws the aggregate briefly.
-A map [with `set community none`](bug-aggregate-with-cleared-communities.md), or one [added later](bug-aggregate-map-added-later.md), is not exempt.
+Calling `HOPPROOF-AGGREGATE` last in the own map gets the leaks rejected, on both versions.
 
-**Tests:** `AggregateTest.anAggregateWithReplacedCommunitiesKeepsNoLeakUntilItInheritsFromARejection` and `anAggregateWithItsRoutesNeighborKeepsItsLeak`.
+**Test:** `AggregateTest.anAggregateWithReplacedCommunitiesKeepsNoLeak`, an expected failure.

@@ -14,8 +14,7 @@ so import marks such routes with `7909:10`, and the maps toward the node and iBG
 For its own router it applies the fallback (`InheritingAggregates`): it alerts, and returns nothing for the prefixes inside. The mark does not depend on an AS_SET in the path, which a rejection itself would create, and so oscillate.
 
 **Open:** without the map, the leaks inside stay in use (`frr_as_set_aggregate.py --require-rejection`). FRR filters on nothing before the export map that an aggregate does not inherit.
-An aggregate that covers a route with the next hop `::` inherits `7909:10`, and is still withdrawn or rejected
-(`FrrRecoveryTest.recognizesAnAsSetAggregateWithoutItsRouteMapThatCoversALinkLocalRoute`, on both versions). A tag is not inherited, but an import policy that sets another would let a neighbor's route pass unverified.
+An aggregate that covers a route with the next hop `::` [inherits that route's mark](bug-aggregate-covers-link-local-route.md).
 
 **Cost.** With the map, the aggregate loses a covered route's own `local-AS` while a rejection is covered. Its AS_SET still lists the leak's ASNs, as without hopproof.
 

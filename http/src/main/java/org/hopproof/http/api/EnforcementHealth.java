@@ -40,7 +40,8 @@ record EnforcementHealth(List<RouterEnforcement> routers) {
             }
             if (router.inheritingAggregate() != null) {
                 warnings.add(name + " keeps the leaks inside its as-set aggregate " + router.inheritingAggregate()
-                        + ", which a rejection would withdraw; add 'route-map HOPPROOF-AGGREGATE' to it");
+                        + ", which a rejection would withdraw; add 'route-map HOPPROOF-AGGREGATE' to it,"
+                        + " or call that map last in its own");
             }
             if (router.suppressesFibPending()) {
                 warnings.add(name + " keeps the routes of prefixes that have only leaks, because a rejection would"

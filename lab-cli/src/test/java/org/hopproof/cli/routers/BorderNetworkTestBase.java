@@ -6,7 +6,6 @@ import static org.hopproof.cli.routers.Neighbor.PROVIDER;
 
 import java.io.IOException;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -142,13 +141,9 @@ abstract class BorderNetworkTestBase {
     }
 
     void waitForExpectedState(BorderNetwork network) throws IOException {
-        waitForExpectedState(network, Namespace.TIMEOUT);
-    }
-
-    void waitForExpectedState(BorderNetwork network, Duration timeout) throws IOException {
         Map<String, String> actual = new TreeMap<>();
         try {
-            Polling.waitUntil("the expected routes", timeout, () -> {
+            Polling.waitUntil("the expected routes", Namespace.TIMEOUT, () -> {
                 Map<String, String> state = network.readState();
                 expected.keySet().forEach(key -> actual.put(key, state.getOrDefault(key, ABSENT)));
                 return actual.equals(expected);

@@ -6,9 +6,7 @@ import static org.hopproof.cli.routers.Neighbor.PEER;
 
 import java.io.IOException;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.List;
-import org.hopproof.net.KnownIssue;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.MethodOrderer;
 import org.junit.jupiter.api.Order;
@@ -72,10 +70,22 @@ class FrrRecoveryTest extends BorderNetworkTestBase {
 
     @Test
     void announcesAnAsSetAggregateThatCoversARejectedPrefix() throws IOException {
-        List<String> aggregates = List.of("10.200.0.0/16", "2001:db8:f000::/40");
-        configureAggregates(aggregates, "as-set route-map HOPPROOF-AGGREGATE");
-        List<String> validPrefixes = List.of("10.200.1.0/24", "2001:db8:f001::/48");
-        List<String> leakedPrefixes = List.of("10.200.2.0/24", "2001:db8:f002::/48");
+        checkAggregatesWithRejection("10.200", "2001:db8:f0", "HOPPROOF-AGGREGATE");
+    }
+
+    @Test
+    void announcesAnAsSetAggregateWhoseOwnMapReplacesItsLargeCommunities() throws IOException {
+        configureRouter(0, "route-map OWN-AGGREGATE permit 10", "set large-community 64510:9234:3", "on-match next");
+        configureRouter(0, "route-map OWN-AGGREGATE permit 20", "call HOPPROOF-AGGREGATE");
+        checkAggregatesWithRejection("10.203", "2001:db8:c0", "OWN-AGGREGATE");
+    }
+
+    /** {@code ipv4Start} and {@code ipv6Start} are the first 16 and 40 bits of the aggregates. */
+    private void checkAggregatesWithRejection(String ipv4Start, String ipv6Start, String mapName) throws IOException {
+        List<String> aggregates = List.of(ipv4Start + ".0.0/16", ipv6Start + "00::/40");
+        configureAggregates(aggregates, "as-set route-map " + mapName);
+        List<String> validPrefixes = List.of(ipv4Start + ".1.0/24", ipv6Start + "01::/48");
+        List<String> leakedPrefixes = List.of(ipv4Start + ".2.0/24", ipv6Start + "02::/48");
         announce(validPrefixes, 0, PEER, "64501 64500");
         expectRoute(validPrefixes, PEER, "64501 64500");
         checkRoutes();
@@ -153,9 +163,8 @@ class FrrRecoveryTest extends BorderNetworkTestBase {
         }
     }
 
-    /** The aggregate inherits the mark of a route with the next hop "::", and so lacks that of an originated route. */
+    /** The aggregate inherits the mark of a route with the next hop "::", so only its AS_SET shows its origin. */
     @Test
-    @KnownIssue
     void recognizesAnAsSetAggregateWithoutItsRouteMapThatCoversALinkLocalRoute() throws IOException {
         List<String> aggregates = List.of("2001:db8:d000::/40");
         List<String> validPrefixes = List.of("2001:db8:d001::/48");
@@ -167,6 +176,7 @@ class FrrRecoveryTest extends BorderNetworkTestBase {
             List<String> leakedPrefixes = List.of("2001:db8:d002::/48");
             announce(leakedPrefixes, 0, CUSTOMER, LEAK);
             sendAnnouncements();
+            waitForActions(leakedPrefixes, 0, "would_reject");
             // These leaks follow the aggregate and its leak, so a rejection of those would already have arrived.
             List<String> markers = createPrefixes();
             announce(markers, 0, CUSTOMER, LEAK);
@@ -174,9 +184,7 @@ class FrrRecoveryTest extends BorderNetworkTestBase {
             waitForNodeRoutes(markers);
             expected.put(aggregates.get(0) + " at 1", "internal");
             expected.put(leakedPrefixes.get(0) + " at 0", CUSTOMER.getLinkName(0));
-            for (BorderNetwork network : networks) {
-                waitForExpectedState(network, Duration.ofSeconds(15));
-            }
+            waitForExpectedState();
         } finally {
             configureRouter(
                     0, "router bgp 64510", "address-family ipv6 unicast", "no aggregate-address " + aggregates.get(0));

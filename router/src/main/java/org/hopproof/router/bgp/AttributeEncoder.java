@@ -17,7 +17,6 @@ import org.jspecify.annotations.Nullable;
 final class AttributeEncoder {
     private static final int DEFAULT_LOCAL_PREF = 100;
     private static final int NO_ADVERTISE = 0xFFFFFF02;
-    private static final int LOCAL_AS = 0xFFFFFF03;
     private static final int GRACEFUL_SHUTDOWN = 0xFFFF0000;
     private static final int LLGR_STALE = 0xFFFF0006;
 
@@ -77,9 +76,18 @@ final class AttributeEncoder {
     boolean isOwnAggregate(PathAttributes attributes, Update route) {
         return RouterCommunities.hasProperty(route, asn, RouterCommunities.AGGREGATE_PROPERTY)
                 || RouterCommunities.hasProperty(route, asn, RouterCommunities.EXPORTED_AGGREGATE_PROPERTY)
-                || (attributes.contains(AttributeType.AGGREGATOR)
-                        && RouterCommunities.hasProperty(route, asn, RouterCommunities.ORIGINATED_PROPERTY)
-                        && attributes.getValue(AttributeType.AGGREGATOR, value).readInt() == asn);
+                || hasOwnAggregator(attributes, route, RouterCommunities.ORIGINATED_PROPERTY);
+    }
+
+    /** Returns whether {@code route} is an aggregate of routes with the next hop "::", or a neighbor's forgery of one. */
+    boolean mayBeOwnAggregate(PathAttributes attributes, Update route) {
+        return hasOwnAggregator(attributes, route, RouterCommunities.NO_NEXT_HOP_PROPERTY);
+    }
+
+    private boolean hasOwnAggregator(PathAttributes attributes, Update route, int requiredProperty) {
+        return attributes.contains(AttributeType.AGGREGATOR)
+                && RouterCommunities.hasProperty(route, asn, requiredProperty)
+                && attributes.getValue(AttributeType.AGGREGATOR, value).readInt() == asn;
     }
 
     /** Returns whether an own aggregate that is not reflected has "as-set" and lacks the route map HOPPROOF-AGGREGATE. */
@@ -87,16 +95,6 @@ final class AttributeEncoder {
         return !isReflected(attributes)
                 && !attributes.contains(AttributeType.ATOMIC_AGGREGATE)
                 && !RouterCommunities.hasProperty(aggregate, asn, RouterCommunities.AGGREGATE_PROPERTY);
-    }
-
-    /**
-     * Returns whether another route map seems to replace both kinds of an aggregate's communities: it has standard ones,
-     * and none that import or a rejection adds.
-     */
-    boolean hasReplacedCommunities(PathAttributes attributes, Update aggregate) {
-        return attributes.contains(AttributeType.COMMUNITIES)
-                && !containsValue(attributes, AttributeType.COMMUNITIES, LOCAL_AS)
-                && !RouterCommunities.hasInheritedCommunity(aggregate, asn);
     }
 
     /** Returns 0 for a route that the router did not learn over iBGP. */

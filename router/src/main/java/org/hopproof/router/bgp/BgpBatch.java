@@ -26,7 +26,9 @@ final class BgpBatch extends MessageBatch {
     private static final int EXTERNAL_ROUTE = 1;
     private static final int INTERNAL_ROUTE = 2;
     private static final int INHERITING_AGGREGATE = 4;
-    private static final int REPLACING_AGGREGATE = 5;
+
+    /** An external route that would be an {@link #INHERITING_AGGREGATE} if the router had originated it. */
+    private static final int POSSIBLE_AGGREGATE = 5;
 
     /** Its detail is the hash of the rejected path. */
     private static final int RELAYED_REJECTION = 3;
@@ -128,7 +130,10 @@ final class BgpBatch extends MessageBatch {
     private void addAnnouncements(Update route, boolean hasImportToken, AttributeEncoder storedFormEncoder) {
         boolean isAggregate = storedFormEncoder.isOwnAggregate(parser.getAttributes(), route);
         boolean isExternal = route.pathLength > 0 && !isAggregate;
+        boolean mayBeAggregate =
+                isAggregate || (isExternal && storedFormEncoder.mayBeOwnAggregate(parser.getAttributes(), route));
         int kind = isExternal ? EXTERNAL_ROUTE : INTERNAL_ROUTE;
+        int aggregateKind = isAggregate ? INHERITING_AGGREGATE : POSSIBLE_AGGREGATE;
         boolean lacksImportToken = !hasImportToken
                 && isExternal
                 && route.role != Role.ROUTE_SERVER
@@ -150,21 +155,16 @@ final class BgpBatch extends MessageBatch {
             routes.addRow(
                     route,
                     parser.getPathId(),
-                    isAggregate ? classifyAggregate(route, storedFormEncoder) : kind,
+                    mayBeAggregate && inheritsRejections(route, storedFormEncoder) ? aggregateKind : kind,
                     position);
         }
     }
 
-    /** Returns the kind of row for the current announcement, which is an aggregate of the network. */
-    private int classifyAggregate(Update aggregate, AttributeEncoder storedFormEncoder) {
+    /** Returns whether {@code aggregate}, the current announcement, would inherit this router's rejections. */
+    private boolean inheritsRejections(Update aggregate, AttributeEncoder storedFormEncoder) {
         // A router's own aggregate also has the confederation segments of the routes inside it, but no next hop.
         boolean isFromOtherMember = parser.hasConfederationSegment() && !NextHops.isUnspecified(copyNextHop());
-        if (isFromOtherMember || !storedFormEncoder.lacksAggregateMap(parser.getAttributes(), aggregate)) {
-            return INTERNAL_ROUTE;
-        }
-        return storedFormEncoder.hasReplacedCommunities(parser.getAttributes(), aggregate)
-                ? REPLACING_AGGREGATE
-                : INHERITING_AGGREGATE;
+        return !isFromOtherMember && storedFormEncoder.lacksAggregateMap(parser.getAttributes(), aggregate);
     }
 
     private byte[] copyNextHop() {
@@ -201,9 +201,10 @@ final class BgpBatch extends MessageBatch {
                 default -> {
                     int attributeId = attributes.addReference(detail, candidates.attributeTable);
                     int kind = routes.getKind(row);
-                    int index = candidates.announceRoute(routes, row, attributeId, kind == EXTERNAL_ROUTE);
-                    if (kind == INHERITING_AGGREGATE || kind == REPLACING_AGGREGATE) {
-                        candidates.inheritingAggregates.addRoute(index, kind == REPLACING_AGGREGATE);
+                    boolean isExternal = kind == EXTERNAL_ROUTE || kind == POSSIBLE_AGGREGATE;
+                    int index = candidates.announceRoute(routes, row, attributeId, isExternal);
+                    if (kind == INHERITING_AGGREGATE || kind == POSSIBLE_AGGREGATE) {
+                        candidates.inheritingAggregates.addRoute(index, kind == INHERITING_AGGREGATE);
                     }
                     candidates.recordClusterId(attributes.getClusterId(detail));
                 }

@@ -14,8 +14,9 @@ import org.jspecify.annotations.Nullable;
  * The "as-set" aggregates of one FRR router that lack the route map HOPPROOF-AGGREGATE. Each would inherit the community
  * that keeps a rejection inside it from being announced, so the prefixes inside are left alone.
  *
- * <p>An aggregate whose communities seem to be replaced counts only if its prefix has inherited any in this session: the
- * withdrawal of a rejection also withdraws that evidence. Not thread-safe.
+ * <p>A route that a neighbor could have forged counts only if the router has originated its prefix in this session. A
+ * rejection can give an aggregate the AS_SET that proves its origin, so its withdrawal also withdraws that proof. Not
+ * thread-safe.
  */
 final class InheritingAggregates {
     private final PrefixIndex prefixes;
@@ -29,10 +30,10 @@ final class InheritingAggregates {
         this.prefixes = prefixes;
     }
 
-    void addRoute(int index, boolean hasReplacedCommunities) {
+    void addRoute(int index, boolean isOriginated) {
         Update prefix = readPrefix(index);
         PrefixKey key = PrefixKey.create(prefix, prefix.prefixLength);
-        if (!hasReplacedCommunities) {
+        if (isOriginated) {
             inheritingPrefixes.add(key);
         }
         hasChanges |= inheritingPrefixes.contains(key) && indices.add(index);

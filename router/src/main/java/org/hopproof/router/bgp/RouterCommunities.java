@@ -29,6 +29,9 @@ public final class RouterCommunities {
     /** The route's global IPv6 next hop is outside the subnets of FRR's eBGP links. */
     static final int OFF_LINK_PROPERTY = 9;
 
+    /** An eBGP route has the next hop "::" and no AS_SET. An aggregate without the route map can inherit it. */
+    static final int NO_NEXT_HOP_PROPERTY = 10;
+
     /** Replaces {@link #AGGREGATE_PROPERTY} on iBGP export. An aggregate without the route map can inherit it. */
     static final int EXPORTED_AGGREGATE_PROPERTY = 11;
 
@@ -137,20 +140,6 @@ public final class RouterCommunities {
             }
         }
         return matchCount == 1 ? alias : NO_VALUE;
-    }
-
-    /** Returns whether {@code aggregate} has a verdict, a neighbor or an import token, which only its routes can give it. */
-    static boolean hasInheritedCommunity(Update aggregate, int asn) {
-        for (int offset = 0; offset < 3 * aggregate.communityCount; offset += 3) {
-            int function = aggregate.communities[offset + 1];
-            if (aggregate.communities[offset] == asn
-                    && (function == VERDICT_FUNCTION
-                            || function == NEIGHBOR_FUNCTION
-                            || LinkTokens.getMarker(function) == LinkTokens.IMPORT_MARKER)) {
-                return true;
-            }
-        }
-        return false;
     }
 
     static boolean hasProperty(Update route, int asn, int property) {
