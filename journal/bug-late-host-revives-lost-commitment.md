@@ -10,7 +10,7 @@ A model found it by reading the fixes of 72a28ff1, and another reproduced it in 
 - **A host that returns alone.** The log shows no change of customers, and a recovery lowers the fence on which the in-sync set relies. But only the committer acknowledges such a change,
   and the log names it. So a standby with a lost commitment is `catching_up` until it has that host's copy, or the operator removes that host.
 - **Changes of the same customers.** The lost change had the higher fence, so its edits seemed to include the later ones. Each change now also names a reserved ASN that belongs to its host's position.
-  Those entries form a version vector, which 0.3.0 stores and merges as ordinary edits. It serves where [the replica revision](bug-lost-fence-outranks-later-customers.md) cannot order the changes.
+  Those entries form a version vector, which 0.3.0 stores and merges as ordinary edits. It serves where [the generation](bug-lost-fence-outranks-later-customers.md) cannot order the changes.
 - **Remains.** A host of 0.3.0 merges every copy, and repeats its lost commitment without waiting.
 - **Cost.** A change of customers that only the superseded copy has is lost with the commitment. After a recovery, a standby with lost epochs whose committer is gone needs `standby remove`.
 - **Test.** `LateLostCommitmentTest`.

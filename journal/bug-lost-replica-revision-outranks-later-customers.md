@@ -1,8 +1,12 @@
-# If a forced recovery also loses a `log replace`, earlier customers can replace those of a later `policy set`
+# If a forced recovery also lost a `log replace`, earlier customers could replace those of a later `policy set`
 
-Open. A model found it by reading the [order across a forced recovery](bug-lost-fence-outranks-later-customers.md), and another reproduced it with separate processes.
+A model found it by reading the [order across a forced recovery](bug-lost-fence-outranks-later-customers.md), and another reproduced it with separate processes.
 
-- **Symptom.** Both hosts are `ready` with the later providers and the earlier customers.
-- **Cause.** `force-recovery` adds 1 to the surviving revision of the replica list, which does not exceed the lost one. The fence then decides, and the recovery has lowered it.
-- **Fix.** None attempted. It needs a number that each recovery raises above all that it loses.
-- **Test.** `LateLostCommitmentTest.customersUnderALostReplicaRevision…`, expected to fail.
+- **Symptom.** Both hosts were `ready` with the later providers and the earlier customers.
+- **Cause.** `force-recovery` added 1 to the surviving revision of the replica list, which did not exceed the lost one. The fence then decided, and the recovery had lowered it.
+- **Fix.** The command repeats the list up to the next multiple of 64 revisions, and edits are ordered by that multiple, the log's generation. Every version replays those commands.
+- **Rejected.** Raising the fences needs each network's key, or a command that 0.3.0 cannot replay. The edit's time has 8 bits for the generation, too few to derive it from a clock.
+- **Remains.** A recovery that loses an earlier recovery, or the 64th replacement since the last one, starts the generation that it has lost. The surviving disk has no trace of either.
+  `force-recovery` of 0.3.0 starts no generation.
+- **Cost.** Up to 64 commands in the recovery's block. Not measured.
+- **Tests.** `LateLostCommitmentTest.customersUnderALostReplicaRevision…` and `DiskFailureTest.eachForcedRecovery…`. `customersOfALostGeneration…` is expected to fail.

@@ -186,11 +186,11 @@ record ChangePreparer(
         boolean needsEpoch = !inSyncTracker.isInSync() || (isRepeat && lateAppend.isPossible(logged, round));
         int fence = logged.getFence();
         int epoch = logged.getLastEpoch() + (keepsLists && !needsEpoch ? 0 : 1);
-        // Version 0.3.0 omits the revision, so its later edits would lose. A host that is out of sync must outrank all
-        // edits.
-        boolean includesRevision = network.history().hasCurrentPartners() || !inSyncTracker.isInSync();
+        // Version 0.3.0 omits the generation, so its later edits would lose. A host that is out of sync must outrank
+        // all edits.
+        boolean includesGeneration = network.history().hasCurrentPartners() || !inSyncTracker.isInSync();
         int term =
-                CustomerEdits.computeTerm(includesRevision ? round.directory().getReplicaRevision() : 0, fence);
+                CustomerEdits.computeTerm(includesGeneration ? round.directory().getGeneration() : 0, fence);
         CustomerEdits edits = namedCustomers == null
                 ? base.recordReplacement(before, policy, network.isUpgraded(), term, epoch)
                 : base.recordChange(before, policy, IntStream.of(namedCustomers), term, epoch);

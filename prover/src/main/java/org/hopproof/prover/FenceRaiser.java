@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Decides when one network's committer raises the fence. The log must not show a change of customers, so it does that for
  * other events: whenever it loses contact with a host of the {@link InSyncSet}, and at its start, which voids the appends
- * of its earlier process. One thread uses it at a time.
+ * of its earlier process. It voids a pending change that only a standby has in the same way. One thread uses it at a time.
  *
  * <p>An exclusion invalidates the set of every standby, so the one that stays first gets the {@link InSyncSet.Plan}. That
  * binds the committer and its later processes: a raise that excludes this standby must not end at the planned fence.
@@ -44,7 +44,7 @@ final class FenceRaiser {
     private long planNanos;
     private boolean hasSeenLog;
 
-    /** The fence that an append of an earlier process may cite; -1 unless this host started as a committer with a standby. */
+    /** The fence that a change of an earlier process may cite; -1 if there is none, or no standby to raise it with. */
     private int startFence = -1;
 
     FenceRaiser(Prover prover) {
@@ -63,6 +63,11 @@ final class FenceRaiser {
             hasSeenLog = true;
             startFence = isCommitter && !logged.listStandbys().isEmpty() ? logged.getFence() : -1;
         }
+    }
+
+    /** Has this committer raise the log's present fence, as at its start. */
+    void requestRaise(LoggedNetwork logged) {
+        startFence = logged.getFence();
     }
 
     boolean needsPolling() {

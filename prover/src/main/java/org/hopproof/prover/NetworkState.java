@@ -185,6 +185,10 @@ final class NetworkState {
         isPendingUnknownToCommitter |= sender.equals(logged.findCommitter())
                 && logged.hasPendingChange(local)
                 && !logged.hasPendingChange(copy);
+        if (isCommitter(logged, round) && logged.hasPendingChange(copy) && !logged.hasPendingChange(local)) {
+            // After a forced recovery, the log has reached the fence of a change that this host has voided.
+            fenceRaiser.requestRaise(logged);
+        }
         StoredNetwork merged = logged.mergeInSyncSet(
                 logged.mergeCopy(local, copy, isCommitter(logged, round), trees.hasRoot(logged.getRoot())),
                 copy,
@@ -201,8 +205,10 @@ final class NetworkState {
         }
         StoredNetwork promoted =
                 logged.recordMissedSequence(logged.promoteCustomers(network)).withUpgraded(prover.areHostsUpgraded());
-        if (prover.hasPartners() && prover.getPartners().stream().allMatch(Partner::hasCurrentFormat)) {
-            promoted = promoted.withHistory(promoted.history().markCurrentPartners());
+        if (prover.getPartners().stream().anyMatch(Partner::hasOlderFormat)) {
+            promoted = promoted.withHistory(promoted.history().withCurrentPartners(false));
+        } else if (prover.hasPartners() && prover.getPartners().stream().allMatch(Partner::hasCurrentFormat)) {
+            promoted = promoted.withHistory(promoted.history().withCurrentPartners(true));
         }
         if (!promoted.equals(prover.getNetwork())) {
             prover.setNetwork(promoted);

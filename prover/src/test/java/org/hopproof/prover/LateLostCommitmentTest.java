@@ -19,6 +19,7 @@ import org.hopproof.log.directory.Directory;
 import org.hopproof.log.directory.NetworkKeys;
 import org.hopproof.net.KnownIssue;
 import org.hopproof.prover.ProverFixture.TestHost;
+import org.hopproof.prover.replication.TestPartners;
 import org.hopproof.prover.store.Access;
 import org.hopproof.prover.store.CustomerEdits;
 import org.hopproof.prover.store.InSyncSet;
@@ -176,11 +177,21 @@ class LateLostCommitmentTest extends StandbyTestBase {
     }
 
     @Test
-    @KnownIssue // The recovery raises the revision only to the one that it has lost.
     void customersUnderALostReplicaRevisionDoNotReplaceALaterPolicy() throws IOException {
         waitUntilReplicated();
         Directory recovered = fixture.log.getDirectory();
         raiseReplicaRevision();
+        raiseReplicaRevision();
+
+        assertLaterPolicyOutranksLostFence(recovered);
+    }
+
+    @Test
+    @KnownIssue // The second recovery starts the generation that it has lost.
+    void customersOfALostGenerationDoNotReplaceALaterPolicy() throws IOException {
+        waitUntilReplicated();
+        Directory recovered = fixture.log.getDirectory();
+        startGeneration();
 
         assertLaterPolicyOutranksLostFence(recovered);
     }
@@ -253,8 +264,8 @@ class LateLostCommitmentTest extends StandbyTestBase {
 
     /** Version 0.3.0 orders its edits by the fence alone, so the other hosts must too. */
     @Test
-    void editsBesideAnOlderHostIgnoreTheReplicaRevision() throws IOException {
-        raiseReplicaRevision();
+    void editsBesideAnOlderHostIgnoreTheGeneration() throws IOException {
+        startGeneration();
         second.stop();
         downgradeStore(first);
         updateStore(first, network -> network.withInSyncSet(InSyncSet.createEmpty(getLoggedFence())));
@@ -266,13 +277,39 @@ class LateLostCommitmentTest extends StandbyTestBase {
                 .isLessThanOrEqualTo(getLoggedFence());
     }
 
-    /** The second host's store gets the edit that version 0.3.0 records: its time is the fence, then the wall time. */
     @Test
-    @KnownIssue
-    void laterEditOfAnOlderHostOutranksAnEditWithTheReplicaRevision() throws IOException {
+    void laterEditOfAnOlderHostOutranksAnEditAfterAReplacedReplica() throws IOException {
         raiseReplicaRevision();
+        excludeCurrentStandby();
+
+        assertLaterEditOfAnOlderHostWins();
+    }
+
+    @Test
+    void laterEditOfARevertedHostOutranksAnEditAfterAForcedRecovery() throws IOException {
+        startGeneration();
+        excludeCurrentStandby();
+        first.getProver(1).getPartners().forEach(TestPartners::markOlderFormat);
+
+        assertLaterEditOfAnOlderHostWins();
+    }
+
+    @Test
+    @KnownIssue // The standby goes back to version 0.3.0 only after the edit.
+    void laterEditOfAnOlderHostOutranksAnEditWithTheGeneration() throws IOException {
+        startGeneration();
+        excludeCurrentStandby();
+
+        assertLaterEditOfAnOlderHostWins();
+    }
+
+    private void excludeCurrentStandby() throws IOException {
         waitUntil(() -> first.getProver(1).getNetwork().history().hasCurrentPartners());
         excludeHost(second);
+    }
+
+    /** The second host's store gets the edit that version 0.3.0 records: its time is the fence, then the wall time. */
+    private void assertLaterEditOfAnOlderHostWins() throws IOException {
         first.getProver(1).setPolicy(withCustomers(8)).join();
         first.stop();
         long time = (getLoggedFence() + 1L) << 42 | System.currentTimeMillis();
@@ -286,7 +323,6 @@ class LateLostCommitmentTest extends StandbyTestBase {
 
     /** The log reaches the fence and the epoch of a pending commitment again before its standby returns. */
     @Test
-    @KnownIssue
     void standbyDropsAPendingCommitmentFromBeforeTheRecovery() throws IOException {
         waitUntilReplicated();
         Directory recovered = fixture.log.getDirectory();
@@ -312,12 +348,15 @@ class LateLostCommitmentTest extends StandbyTestBase {
         blockOutgoingCalls(second);
         second.start();
         waitUntil(() -> pending.equals(findDecidingPolicy(second)));
+        unblockOutgoingCalls();
 
         waitUntil(
                 "the standby has no pending change",
-                Duration.ofSeconds(2),
+                Duration.ofSeconds(30),
                 () -> getLogged().hasPendingChange(second.getProver(1).getNetwork()),
                 isPending -> !isPending);
+        assertBothRunningHostsDecideFrom(pending);
+        assertThat(getLogged().findCommitter()).isEqualTo(first.fingerprint);
     }
 
     @Test

@@ -324,7 +324,7 @@ class RandomHostFaultsTest extends StandbyTestBase {
         }
         int index = random.nextInt(earlierLogs.size());
         steps.add("the log loses " + (earlierLogs.size() - index) + " steps");
-        fixture.log.rollBack(earlierLogs.get(index));
+        forceRecovery(earlierLogs.get(index));
         earlierLogs.subList(index + 1, earlierLogs.size()).clear();
         mayBindRemovedHosts = true;
         for (TestHost host : members) {

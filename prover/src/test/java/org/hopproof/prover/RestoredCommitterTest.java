@@ -158,7 +158,7 @@ class RestoredCommitterTest extends StandbyTestBase {
     @Test
     void policyAfterARestoreFromBeforeTheUpgradeOutranksEarlierCustomers() throws IOException {
         Path backup = takeBackupBeforeUpgrade();
-        raiseReplicaRevision();
+        startGeneration();
         waitUntil(() -> first.getProver(1).getNetwork().history().hasCurrentPartners());
         first.getProver(1).setPolicy(withCustomers(6)).join();
         first.stop();

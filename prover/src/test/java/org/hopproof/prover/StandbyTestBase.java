@@ -170,6 +170,10 @@ abstract class StandbyTestBase extends ProverTestBase {
         });
     }
 
+    void unblockOutgoingCalls() {
+        hostWithoutCalls = null;
+    }
+
     static Path copyDisk(TestHost host) throws IOException {
         host.stop();
         Path copy = Files.createTempDirectory(host.dataDirectory.getParent(), "disk")
@@ -303,18 +307,30 @@ abstract class StandbyTestBase extends ProverTestBase {
         return IntStream.concat(IntStream.of(asns), IntStream.of(asn)).toArray();
     }
 
-    /** Sets the log back to {@code earlier}, and raises the revision of the replica list, as {@code force-recovery} does. */
+    /** Sets the log back to {@code earlier}, and starts the next generation, as {@code force-recovery} does. */
     void forceRecovery(Directory earlier) {
         fixture.log.rollBack(earlier);
-        raiseReplicaRevision();
+        startGeneration();
     }
 
+    /** Appends the commands of a {@code force-recovery} that loses nothing. */
+    void startGeneration() {
+        fixture.log
+                .appendAll(Commands.startGeneration(
+                        fixture.log.getDirectory(), fixture.log.getFederationKey(), createReplicaList()))
+                .join();
+    }
+
+    private static List<HostRecord> createReplicaList() {
+        return List.of(
+                new HostRecord(new Address("127.0.0.1", 1), Identity.generate().getFingerprint()));
+    }
+
+    /** Appends the command of {@code log replace}. */
     void raiseReplicaRevision() {
-        HostRecord replica =
-                new HostRecord(new Address("127.0.0.1", 1), Identity.generate().getFingerprint());
         fixture.log
                 .appendAll(List.of(Commands.setReplicas(
-                        fixture.log.getDirectory(), fixture.log.getFederationKey(), List.of(replica))))
+                        fixture.log.getDirectory(), fixture.log.getFederationKey(), createReplicaList())))
                 .join();
     }
 

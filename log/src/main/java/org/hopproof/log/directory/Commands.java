@@ -3,6 +3,7 @@ package org.hopproof.log.directory;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.hopproof.core.BadInputException;
 import org.hopproof.core.path.Asn;
 import org.hopproof.log.directory.HostOperation.Binding;
@@ -18,6 +19,9 @@ import org.jspecify.annotations.Nullable;
 public final class Commands {
     private static final int ASNS_PER_COMMAND = 32_768;
     private static final int ADMISSIONS_PER_COMMAND = 2048;
+
+    /** How many revisions of the replica list share one {@linkplain Directory#getGeneration generation}. */
+    public static final int REVISIONS_PER_GENERATION = 64;
 
     private Commands() {}
 
@@ -64,6 +68,19 @@ public final class Commands {
                 directory.getFederation(),
                 federationKey,
                 new Operation.SetReplicas(directory.getReplicaRevision(), replicas));
+    }
+
+    /**
+     * Publishes the replica list of a forced recovery, repeated up to the first revision of the next generation. That
+     * exceeds the revisions that the recovery has lost, and every version replays these commands.
+     */
+    public static List<Command> startGeneration(
+            Directory directory, SigningKey federationKey, List<HostRecord> replicas) {
+        int nextRevision = (directory.getGeneration() + 1) * REVISIONS_PER_GENERATION;
+        return IntStream.range(directory.getReplicaRevision(), nextRevision)
+                .mapToObj(revision -> Command.sign(
+                        directory.getFederation(), federationKey, new Operation.SetReplicas(revision, replicas)))
+                .toList();
     }
 
     /** Adds shared relays, or gives listed ones a new address. */

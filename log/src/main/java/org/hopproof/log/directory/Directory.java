@@ -104,6 +104,11 @@ public final class Directory {
         return replicaRevision;
     }
 
+    /** Returns a number that each forced recovery raises, from version 0.4.0 on; see {@link Commands#startGeneration}. */
+    public int getGeneration() {
+        return replicaRevision / Commands.REVISIONS_PER_GENERATION;
+    }
+
     public ChainHead getHead() {
         return head;
     }

@@ -23,10 +23,10 @@ public final class ForcedRecovery {
     private static final int MIN_TERM_INCREASE = 1_000_000;
 
     /**
-     * Bounds the growth of the term for each revision of the replica list. It covers the forced recovery that wrote the
-     * revision, another one whose log was discarded, and a million elections.
+     * Bounds the growth of the term for each forced recovery. It covers that recovery, another one whose log was
+     * discarded, and a million elections.
      */
-    private static final long MAX_TERMS_PER_REVISION = 5L * MIN_TERM_INCREASE;
+    private static final long MAX_TERMS_PER_RECOVERY = 5L * MIN_TERM_INCREASE;
 
     /**
      * The newest state on a disk: {@code base}, followed by the encoded commands of {@code entries}. No replica wrote
@@ -73,7 +73,7 @@ public final class ForcedRecovery {
             }
             List<byte[]> entries = new ArrayList<>(continuation.entries());
             entries.add(DirectoryStateMachine.encodeEntry(
-                    List.of(Commands.setReplicas(stored.directory(), federationKey, federation.replicas()))));
+                    Commands.startGeneration(stored.directory(), federationKey, federation.replicas())));
             Replay forced = replayEntries(stored.directory(), entries.subList(entries.size() - 1, entries.size()));
             for (Block block : stored.blocks()) {
                 history.appendBlock(block);
@@ -112,9 +112,14 @@ public final class ForcedRecovery {
                 : new Continuation(snapshot, entries, image.term());
     }
 
-    /** The history stores no terms, but each forced recovery in it has raised the revision of the replica list. */
+    /**
+     * The history stores no terms, but each forced recovery in it has raised the generation or, before version 0.4.0, the
+     * revision of the replica list by 1.
+     */
     private static Continuation createHistoryContinuation(Directory directory, RaftImage image) {
-        long maxTerm = (directory.getReplicaRevision() + 1) * MAX_TERMS_PER_REVISION;
+        int maxRecoveryCount = directory.getGeneration()
+                + Math.min(directory.getReplicaRevision(), Commands.REVISIONS_PER_GENERATION - 1);
+        long maxTerm = (maxRecoveryCount + 1) * MAX_TERMS_PER_RECOVERY;
         return new Continuation(directory, List.of(), Math.max(image.term(), maxTerm));
     }
 

@@ -122,6 +122,23 @@ class DiskFailureTest {
     }
 
     @Test
+    void eachForcedRecoveryStartsAGenerationWithoutExhaustingTheTerms() throws IOException {
+        try (TestGroup group = new TestGroup(root, 1)) {
+            group.listAsns(1, 1);
+            group.stop(0);
+            for (int generation = 1; generation <= 10; generation++) {
+                flipBit(group.getConfig(0).dataDirectory().resolve(RaftFile.FILE_NAME), length -> 40);
+                Directory forced = ForcedRecovery.forceRecovery(group.getConfig(0), group.federationKey);
+
+                assertThat(forced.getGeneration()).isEqualTo(generation);
+            }
+            group.start(0);
+            group.listAsns(2, 2);
+            assertHistoryEquals(group, 0, group.readFrom(0));
+        }
+    }
+
+    @Test
     void forcedRecoveryFromTheHistoryAloneSupersedesTheLogOfAnEarlierOne() throws IOException {
         try (TestGroup group = new TestGroup(root, 3)) {
             group.stop(0, 1, 2);

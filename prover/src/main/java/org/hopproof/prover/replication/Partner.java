@@ -122,6 +122,12 @@ public final class Partner {
         return format == Format.RELEASE_0_4;
     }
 
+    /** Returns whether the host ran version 0.3.0 or earlier when it was last heard. */
+    public boolean hasOlderFormat() {
+        Format known = format;
+        return known != null && known != Format.RELEASE_0_4;
+    }
+
     /** Returns the newest format that the host's present process reads, or null if it has not said. */
     @Nullable
     Format findFormat() {

@@ -38,14 +38,15 @@ public record CustomerEdits(Map<Integer, Long> versions) {
     private static final long MAX_FENCE = (1 << 20) - 1;
 
     /** A forced recovery that loses this many takeovers may leave later changes with an earlier time. */
-    private static final int TERMS_PER_REVISION = 1 << 12;
+    private static final int TERMS_PER_GENERATION = 1 << 12;
 
     /**
-     * Returns the term of a change under {@code fence}. A forced recovery lowers the fence, but raises the revision of the
-     * log's replica list, so the term of every later change is above those of the lost fences.
+     * Returns the term of a change under {@code fence}. A forced recovery lowers the fence, but raises the log's
+     * {@code generation}, so the term of every later change is above those of the lost fences. In generation 0 the term is
+     * the fence, as in version 0.3.0.
      */
-    public static int computeTerm(int replicaRevision, int fence) {
-        return (int) Math.min((long) replicaRevision * TERMS_PER_REVISION + fence, MAX_FENCE);
+    public static int computeTerm(int generation, int fence) {
+        return (int) Math.min((long) generation * TERMS_PER_GENERATION + fence, MAX_FENCE);
     }
 
     private static boolean isCustomer(long version) {
@@ -82,7 +83,7 @@ public record CustomerEdits(Map<Integer, Long> versions) {
 
     /** Returns a lower bound of the committer's fence at the latest change, or 0. */
     int getLatestFence() {
-        return (int) (getLatestTime() >>> FENCE_SHIFT) % TERMS_PER_REVISION;
+        return (int) (getLatestTime() >>> FENCE_SHIFT) % TERMS_PER_GENERATION;
     }
 
     /**
@@ -118,7 +119,7 @@ public record CustomerEdits(Map<Integer, Long> versions) {
 
     /**
      * Returns these edits with their latest change also recorded for an ASN that only the host at {@code hostPosition}
-     * names. Beside a host of version 0.3.0, or if a forced recovery has lost a revision of the replica list, a lost change
+     * names. Beside a host of version 0.3.0, or if a forced recovery has not exceeded the lost generation, a lost change
      * of another host may have a later time for all other ASNs, and would seem to {@linkplain #includes include} this change.
      *
      * @param after the policy after the change, which decides whether that ASN is a customer, as for any other

@@ -18,7 +18,8 @@ import org.hopproof.log.directory.NetworkKeys;
  * @param loggedRootPrefix the first bytes of the latest root whose customer edits the host has put into effect, or 0
  * @param rootPrefixes the first bytes of each root that the store no longer holds, or has missed
  * @param retiredKeys the keys that rotations have replaced. They only sign: their agreement secrets are zeros
- * @param hasCurrentPartners whether the host has seen all other hosts of the network run version 0.4.0 or later
+ * @param hasCurrentPartners whether the host has seen all other hosts of the network run version 0.4.0 or later, and
+ *     none run an earlier one since
  */
 public record LocalHistory(
         long missedSequence,
@@ -76,8 +77,8 @@ public record LocalHistory(
         return merged;
     }
 
-    public LocalHistory markCurrentPartners() {
-        return new LocalHistory(missedSequence, loggedRootPrefix, rootPrefixes, retiredKeys, true);
+    public LocalHistory withCurrentPartners(boolean areCurrent) {
+        return new LocalHistory(missedSequence, loggedRootPrefix, rootPrefixes, retiredKeys, areCurrent);
     }
 
     LocalHistory withMissedSequence(long sequence) {
