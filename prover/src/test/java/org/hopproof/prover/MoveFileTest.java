@@ -180,6 +180,25 @@ class MoveFileTest extends StandbyTestBase {
         }
     }
 
+    /** The log shows each change of a current host, and none of a host of version 0.3.0. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void unreachableHostMakesTheSettingsLostUnlessItIsUpgraded(boolean isUpgraded) throws IOException {
+        waitUntil(() -> second.getProver(1).getNetwork().history().hasCurrentPartners());
+        TestHost moved = prepareMove();
+        updateStore(moved, network -> second.getProver(1).getNetwork());
+        first.stop();
+        second.stop();
+        if (!isUpgraded) {
+            downgradeStore(moved);
+        }
+
+        MoveFile.fetchLastChanges(moved.dataDirectory, Environment.SYSTEM);
+
+        assertThat(new SharedSettings(moved.dataDirectory, Clock.SYSTEM).isLost(1))
+                .isEqualTo(!isUpgraded);
+    }
+
     @Test
     void getsTheSettingsOfAHostThatWasDownAtTheStart() throws IOException {
         TestHost moved = prepareMove();

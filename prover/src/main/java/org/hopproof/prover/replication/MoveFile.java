@@ -20,6 +20,7 @@ import org.hopproof.log.wire.RpcException;
 import org.hopproof.net.Environment;
 import org.hopproof.net.Identity;
 import org.hopproof.net.Transport;
+import org.hopproof.prover.store.DataDirectoryLock;
 import org.hopproof.prover.store.NodeStore;
 import org.hopproof.prover.store.StoredNetwork;
 import org.slf4j.Logger;
@@ -64,9 +65,10 @@ public final class MoveFile {
         }
         Identity identity = Identity.load(file);
         SharedSettings settings = new SharedSettings(dataDirectory, environment.clock());
-        try (NodeStore store = NodeStore.open(dataDirectory)) {
+        try (NodeStore store = NodeStore.open(dataDirectory);
+                DataDirectoryLock ignored = DataDirectoryLock.acquire(dataDirectory)) {
             callPartners(
-                    listPartners(store.loadNetworks(), identity),
+                    store.loadNetworks(),
                     identity,
                     environment.interceptor(),
                     settings,
@@ -82,7 +84,7 @@ public final class MoveFile {
             Identity identity, List<StoredNetwork> networks, Transport.Interceptor interceptor, SharedSettings settings)
             throws IOException, InterruptedException {
         callPartners(
-                listPartners(networks, identity),
+                networks,
                 identity,
                 interceptor,
                 settings,
@@ -96,7 +98,7 @@ public final class MoveFile {
     }
 
     private static void callPartners(
-            List<HostRecord> partners,
+            List<StoredNetwork> networks,
             Identity identity,
             Transport.Interceptor interceptor,
             SharedSettings settings,
@@ -104,7 +106,7 @@ public final class MoveFile {
             throws IOException, InterruptedException {
         Set<Integer> lostAsns = new HashSet<>();
         try (Transport transport = new Transport("move", 1, interceptor)) {
-            for (HostRecord partner : partners) {
+            for (HostRecord partner : listPartners(networks, identity)) {
                 try (RpcClient client = new RpcClient(transport, identity, partner, null)) {
                     lostAsns.addAll(call.callPartner(client));
                 } catch (ExecutionException e) {
@@ -112,11 +114,22 @@ public final class MoveFile {
                             "the move cannot fetch the last changes of the host at {}: {}",
                             partner.address(),
                             RpcException.from(e).getMessage());
+                    // The log does not show the changes of a host of version 0.3.0.
+                    selectShared(networks, identity, partner).stream()
+                            .filter(network -> !network.history().hasCurrentPartners())
+                            .forEach(network -> lostAsns.add(network.asn()));
                 }
             }
         }
         // Last, because the settings of any one host end the loss.
         settings.markLostUnlessAccepted(lostAsns);
+    }
+
+    private static List<StoredNetwork> selectShared(
+            List<StoredNetwork> networks, Identity identity, HostRecord partner) {
+        return networks.stream()
+                .filter(network -> listPartners(List.of(network), identity).contains(partner))
+                .toList();
     }
 
     static List<StoredNetwork> readNetworks(RpcClient client) throws ExecutionException, InterruptedException {
@@ -145,9 +158,7 @@ public final class MoveFile {
     private static Set<Integer> fetchSettings(
             RpcClient client, Identity identity, List<StoredNetwork> networks, boolean isMoved, SharedSettings settings)
             throws IOException, ExecutionException, InterruptedException {
-        List<StoredNetwork> shared = networks.stream()
-                .filter(network -> listPartners(List.of(network), identity).contains(client.getReplica()))
-                .toList();
+        List<StoredNetwork> shared = selectShared(networks, identity, client.getReplica());
         Set<Integer> asns = shared.stream().map(StoredNetwork::asn).collect(Collectors.toSet());
         byte[] response = waitForResponse(client.call(
                 Method.MERGE_SETTINGS,

@@ -20,6 +20,7 @@ import org.hopproof.net.Fingerprint;
 import org.hopproof.net.Identity;
 import org.hopproof.net.Json;
 import org.hopproof.net.Transport;
+import org.hopproof.prover.store.DataDirectoryLock;
 import org.hopproof.prover.store.NodeStore;
 import org.hopproof.prover.store.StoredNetwork;
 import org.jspecify.annotations.Nullable;
@@ -87,12 +88,27 @@ public record RejoinFile(int version, String hostKey, HostRecord host, List<Host
         }
         NodeStore.checkRestoreFinished(dataDirectory);
         RejoinFile rejoin = load(file);
-        rejoin.restoreHostKey(hostKeyFile);
+        DurableFiles.createSecretDirectory(dataDirectory);
+        try (DataDirectoryLock ignored = DataDirectoryLock.acquire(dataDirectory)) {
+            // A restore may have ended before the lock was taken.
+            if (!Files.exists(dataDirectory.resolve(NodeStore.FILE_NAME))) {
+                rejoin.fillDataDirectory(dataDirectory, hostKeyFile, interceptor, listenAddress, logConnector);
+            }
+        }
+    }
+
+    private void fillDataDirectory(
+            Path dataDirectory,
+            Path hostKeyFile,
+            Transport.Interceptor interceptor,
+            @Nullable Address listenAddress,
+            Function<Identity, LogClient> logConnector)
+            throws IOException {
+        restoreHostKey(hostKeyFile);
         try (Transport transport = new Transport("rejoin", 1, interceptor)) {
-            List<StoredNetwork> networks = new RejoinFetcher(rejoin, transport, Identity.load(hostKeyFile))
-                    .fetchNetworks(Objects.requireNonNullElse(listenAddress, rejoin.host.address()), logConnector);
+            List<StoredNetwork> networks = new RejoinFetcher(this, transport, Identity.load(hostKeyFile))
+                    .fetchNetworks(Objects.requireNonNullElse(listenAddress, host.address()), logConnector);
             // First, because a start that finds the store does not know that it came from a rejoin.
-            DurableFiles.createSecretDirectory(dataDirectory);
             new SharedSettings(dataDirectory, Clock.SYSTEM)
                     .markLost(networks.stream().map(StoredNetwork::asn).toList());
             NodeStore.create(dataDirectory, networks);
