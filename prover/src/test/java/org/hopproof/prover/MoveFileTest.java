@@ -7,6 +7,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -189,6 +190,8 @@ class MoveFileTest extends StandbyTestBase {
         updateStore(moved, network -> second.getProver(1).getNetwork());
         first.stop();
         second.stop();
+        // The second host's rejoin has marked these settings as lost.
+        Files.delete(moved.dataDirectory.resolve(SharedSettings.FILE_NAME));
         if (!isUpgraded) {
             downgradeStore(moved);
         }
