@@ -124,17 +124,20 @@ final class CustomerSearch {
 
     private CompletableFuture<Reply> mergeReply(
             Fingerprint sender, CompletableFuture<StoredNetwork> reply, Round round) {
-        int minFence = prover.getNetwork().inSyncSet().minFence();
         return reply.thenCompose(copy -> prover.mergeFetchedCopy(sender, copy, round)
-                        .thenApply(merged -> classifyReply(sender, copy.inSyncSet(), minFence)))
+                        .thenApply(merged -> classifyReply(sender, copy.inSyncSet())))
                 .exceptionally(failure -> Reply.FAILED);
     }
 
-    /** Call it after the merge, which clears the local set if the committer issues none. */
-    private Reply classifyReply(Fingerprint sender, InSyncSet set, int minFence) {
+    /**
+     * Call it after the merge, which clears the local set if the committer issues none. The merge also follows the round
+     * that started the search, and only the end of that round stores the {@code minFence} of an old disk.
+     */
+    private Reply classifyReply(Fingerprint sender, InSyncSet set) {
+        InSyncSet localSet = prover.getNetwork().inSyncSet();
         if (set.hosts().isEmpty()) {
-            return prover.getNetwork().inSyncSet().hosts().isEmpty() ? Reply.IN_SYNC : Reply.WITHOUT_SET;
+            return localSet.hosts().isEmpty() ? Reply.IN_SYNC : Reply.WITHOUT_SET;
         }
-        return set.hosts().contains(sender) && set.fence() >= minFence ? Reply.IN_SYNC : Reply.OUT_OF_SYNC;
+        return set.hosts().contains(sender) && set.fence() >= localSet.minFence() ? Reply.IN_SYNC : Reply.OUT_OF_SYNC;
     }
 }
