@@ -41,7 +41,7 @@ public final class CollusionBench {
     private CollusionBench(Testbed testbed, Consumer<String> progress) {
         this.testbed = testbed;
         this.progress = progress;
-        traffic = new HonestTraffic(testbed);
+        traffic = new HonestTraffic(testbed, progress);
     }
 
     /** Starts a lab for a generated topology, runs every experiment and stops the lab. */
@@ -62,7 +62,7 @@ public final class CollusionBench {
     private CollusionReport runExperiments(long seed) throws IOException {
         progress.accept("Sending honest routes");
         Outcome baseline = traffic.sendRoutes(traffic.planRoutes(), true);
-        Outcome strippedLeaks = traffic.sendUntilAnswered(traffic.planLeaks(), false);
+        Outcome strippedLeaks = traffic.sendUntilAnswered(traffic.planLeaks(), false, Outcome::provenLeakCount);
         LabProvers provers = new LabProvers(testbed, traffic);
         if (!provers.provesPeeringWithToken(new LinkQuery(
                 testbed.getQuerier(0), testbed.hub.asn(), testbed.hub.peers()[0]))) {

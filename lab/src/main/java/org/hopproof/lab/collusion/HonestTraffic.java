@@ -4,6 +4,8 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
+import java.util.function.ToLongFunction;
 import org.hopproof.core.verdict.Reason;
 import org.hopproof.core.verdict.Verdict;
 import org.hopproof.lab.collusion.CollusionReport.Outcome;
@@ -22,6 +24,9 @@ import org.hopproof.lab.workload.Workload;
  * meets neither a cached answer nor an answer token. Not thread-safe.
  */
 final class HonestTraffic {
+    /** Ends the progress line of an attempt that replaces the previous one. */
+    static final String REPETITION_SUFFIX = " again, because most had no answer in time";
+
     /** The number of plans in one run. */
     private static final int MAX_PLAN_COUNT = 5;
 
@@ -31,6 +36,7 @@ final class HonestTraffic {
     private static final Duration STALL_POLL_INTERVAL = Duration.ofMillis(200);
 
     private final Testbed testbed;
+    private final Consumer<String> progress;
     private final TrafficPatterns patterns;
     private final Oracle oracle;
     private final int verifierCount;
@@ -47,8 +53,9 @@ final class HonestTraffic {
         }
     }
 
-    HonestTraffic(Testbed testbed) {
+    HonestTraffic(Testbed testbed, Consumer<String> progress) {
         this.testbed = testbed;
+        this.progress = progress;
         patterns = new TrafficPatterns(testbed.planner);
         oracle = new Oracle(testbed.topology);
         unusedEnd = testbed.members.length;
@@ -77,15 +84,18 @@ final class HonestTraffic {
     }
 
     /**
-     * Sends {@code plan} again while most of its routes get no answer in time and a budget refuses none. A small plan takes
-     * less than one deadline to send, so one stall of the machine can leave no result that says anything about the budgets.
+     * Sends {@code plan} again while {@code measuredCount} is 0, most routes get no answer in time and a budget refuses none.
+     * A small plan takes less than one deadline to send, so one stall of the machine can leave no result that says anything
+     * about the budgets. Each attempt starts with a progress line.
      */
-    Outcome sendUntilAnswered(UpdatePlan plan, boolean hasLinkTokens) {
+    Outcome sendUntilAnswered(UpdatePlan plan, boolean hasLinkTokens, ToLongFunction<Outcome> measuredCount) {
         long endNanos = System.nanoTime() + STALL_TIMEOUT.toNanos();
-        while (true) {
+        for (int attempt = 1; ; attempt++) {
+            progress.accept("Sending " + plan.getSize() + " routes" + (attempt == 1 ? "" : REPETITION_SUFFIX));
             Measurement measurement = measureRoutes(plan, hasLinkTokens);
             Outcome outcome = measurement.outcome();
-            if (2 * measurement.unansweredCount() <= outcome.routeCount()
+            if (measuredCount.applyAsLong(outcome) > 0
+                    || 2 * measurement.unansweredCount() <= outcome.routeCount()
                     || outcome.refusedCount() > 0
                     || System.nanoTime() - endNanos > 0) {
                 return outcome;

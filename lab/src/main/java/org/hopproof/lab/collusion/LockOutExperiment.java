@@ -33,8 +33,8 @@ final class LockOutExperiment {
                 attack.exhaustedBudgets(),
                 attack.providersLearned(),
                 duringAttack,
-                traffic.sendUntilAnswered(traffic.planRoutes(), true),
-                traffic.sendUntilAnswered(traffic.planRoutes(), false));
+                traffic.sendUntilAnswered(traffic.planRoutes(), true, Outcome::decidedCount),
+                traffic.sendUntilAnswered(traffic.planRoutes(), false, Outcome::refusedCount));
     }
 
     /** Asks each network about the largest providers, in order of size, until it refuses. Each round has another querier, so a refusal shows that the shared limit is spent. */

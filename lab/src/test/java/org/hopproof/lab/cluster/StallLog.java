@@ -45,10 +45,23 @@ public record StallLog(Path directory) {
 
     /** Returns the stalls of the live processes that {@code filter} accepts. */
     public Stalls readStalls(Lab lab, Predicate<ProcessStatus> filter) throws IOException {
+        return readFiles(lab.getProcesses().stream()
+                .filter(filter)
+                .map(process -> directory.resolve(String.valueOf(process.pid())))
+                .toList());
+    }
+
+    /** Returns the stalls of all hosts and relays, including those that have exited. */
+    public Stalls readAllStalls() throws IOException {
+        try (Stream<Path> files = Files.list(directory)) {
+            return readFiles(files.toList());
+        }
+    }
+
+    private static Stalls readFiles(List<Path> files) throws IOException {
         List<Interval> stalls = new ArrayList<>();
-        for (ProcessStatus process : lab.getProcesses()) {
-            Path file = directory.resolve(String.valueOf(process.pid()));
-            if (filter.test(process) && Files.exists(file)) {
+        for (Path file : files) {
+            if (Files.isRegularFile(file)) {
                 LongBuffer values = ByteBuffer.wrap(Files.readAllBytes(file)).asLongBuffer();
                 for (int offset = 0; offset < values.limit() && values.get(offset + 1) != 0; offset += 2) {
                     stalls.add(new Interval(values.get(offset), values.get(offset + 1)));
