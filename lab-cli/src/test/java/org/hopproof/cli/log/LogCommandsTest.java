@@ -14,6 +14,8 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletionException;
 import java.util.stream.Stream;
 import org.hopproof.cli.audit.AuditCommand;
 import org.hopproof.core.BadInputException;
@@ -69,6 +71,26 @@ class LogCommandsTest {
                 ReplicaConfig.load(getFile(index, "log.toml")), Environment.SYSTEM, root.resolve("run")));
     }
 
+    /** A command waits only for a majority, but a client may ask any replica for the voters. */
+    private static void waitUntilVoting(List<HostRecord> voters, List<LogReplica> running) {
+        waitUntil(
+                () -> running.stream().map(LogReplica::getStatus).toList(),
+                statuses -> statuses.stream()
+                        .allMatch(status ->
+                                status.isReady() && Set.copyOf(status.voters()).equals(Set.copyOf(voters))));
+    }
+
+    /** Returns false if the log was unavailable, as during an election. Any other failure fails the test. */
+    private static boolean trySync(RemoteLogClient client) {
+        try {
+            client.sync().join();
+            return true;
+        } catch (CompletionException e) {
+            assertThat(e).hasMessageContaining("the log is unavailable");
+            return false;
+        }
+    }
+
     @Test
     void operatorCreatesChangesAndAuditsAFederation() throws Exception {
         List<String> addresses = new ArrayList<>();
@@ -100,6 +122,8 @@ class LogCommandsTest {
                 startReplica(index);
             }
         }
+
+        waitUntilVoting(Federation.load(federation).replicas(), replicas);
 
         NetworkKeys keys = NetworkKeys.generate();
         keys.createAdmission(64500).save(root.resolve("admission.json"));
@@ -148,9 +172,8 @@ class LogCommandsTest {
         try (RemoteLogClient host = RemoteLogClient.createForHost(
                         Federation.load(hostCopy), Identity.generate(), Map.of(64500, keys), Environment.SYSTEM)
                 .updateFederationFile(hostCopy)) {
-            // If the removed replica was the leader, a sync fails until the election ends. A daemon repeats it too.
-            waitUntil(
-                    () -> host.sync().handle((view, failure) -> failure == null).join());
+            waitUntilVoting(replaced.replicas(), replicas.subList(1, 4));
+            waitUntil(() -> trySync(host));
         }
         assertThat(Federation.load(hostCopy).replicas())
                 .map(replica -> replica.address().toString())
