@@ -1,11 +1,14 @@
 package org.hopproof.net;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.node.IntNode;
 import java.io.IOException;
 import java.util.List;
 import java.util.stream.Stream;
+import org.hopproof.core.BadInputException;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -34,5 +37,14 @@ class TomlEditorTest {
     void changesNothingButTheValue(List<String> beforeAndAfter) throws IOException {
         assertThat(TomlEditor.setValue(beforeAndAfter.get(0), "budget", "limit", IntNode.valueOf(8)))
                 .isEqualTo(beforeAndAfter.get(1));
+    }
+
+    /** No pattern matches the escaped key, and every other edit would define it twice. */
+    @Test
+    void refusesAKeyThatItCannotLocate() {
+        assertThatThrownBy(() ->
+                        TomlEditor.setValue("[budget]\n\"\\u006cimit\" = 64\n", "budget", "limit", IntNode.valueOf(8)))
+                .isInstanceOf(BadInputException.class)
+                .hasMessageContaining("set limit = 8");
     }
 }

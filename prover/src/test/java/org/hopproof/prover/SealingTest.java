@@ -204,6 +204,18 @@ class SealingTest extends ProverTestBase implements BundlePublisher {
         assertThat(decryptAnswer(2, previous)).isNull();
     }
 
+    @Test
+    void endOfTheOverlapWithdrawsTheExpiringBundle() {
+        prover.getBudget().rotateTokenKey(Duration.ofHours(1)).join();
+        int epoch = fixture.getLoggedEpoch(1);
+        assertThat(expiringBuilders).isNotEmpty();
+        fixture.wallOffsetMillis = Duration.ofHours(2).toMillis();
+        prover.getBudget().setBlocked(7, true).join();
+
+        waitUntil(expiringBuilders::isEmpty);
+        assertThat(fixture.getLoggedEpoch(1)).isEqualTo(epoch);
+    }
+
     /** A larger main bundle might not fit a relay, and common entries would show the padding. */
     @Test
     void overlapNeitherEnlargesNorRepeatsTheMainBundle() throws IOException {
