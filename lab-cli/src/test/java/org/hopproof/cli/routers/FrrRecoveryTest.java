@@ -7,6 +7,8 @@ import static org.hopproof.cli.routers.Neighbor.PEER;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
+import org.hopproof.lab.cluster.Polling;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.MethodOrderer;
 import org.junit.jupiter.api.Order;
@@ -136,6 +138,41 @@ class FrrRecoveryTest extends BorderNetworkTestBase {
         expectNoRoute(leakedPrefixes);
         waitForExpectedState();
         waitForWarning("HOPPROOF-AGGREGATE", false);
+    }
+
+    /** The session that receives the aggregates adds no export token. */
+    @Test
+    void announcesAnAsSetAggregateWithoutTheLinkTokensOfItsRoutes() throws IOException {
+        List<String> aggregates = List.of("10.204.0.0/16", "2001:db8:b000::/40");
+        configureAggregates(aggregates, "as-set");
+        try {
+            announce(
+                    List.of("10.204.1.0/24", "2001:db8:b001::/48"),
+                    0,
+                    PEER,
+                    "64501 64500",
+                    "bgp_large_community.add((64501, 0xE9000000, 1));");
+            announce(List.of("10.204.2.0/24", "2001:db8:b002::/48"), 0, CUSTOMER, "64502");
+            expectAggregates(aggregates);
+            checkRoutes();
+            for (BorderNetwork network : networks) {
+                Polling.waitUntil("aggregates without a link token", Namespace.TIMEOUT, () -> {
+                    Map<String, String> routes = network.neighbors.readReceivedRoutes();
+                    return expected.keySet().stream()
+                            .filter(key -> key.contains(" to "))
+                            .allMatch(key -> expected.get(key).equals(routes.get(key)));
+                });
+            }
+        } finally {
+            configureAggregates(aggregates, "as-set route-map HOPPROOF-AGGREGATE");
+        }
+        // With the map, its communities do not grow with the number of neighbors.
+        for (BorderNetwork network : networks) {
+            FrrRouter router = (FrrRouter) network.routers.get(0);
+            router.namespace.waitForOutput(
+                    router.formatShellScript("show bgp ipv4 unicast " + aggregates.get(0)),
+                    "Large Community: 64510:7909:7 64510:9234:3 64510:9234:4\n");
+        }
     }
 
     @Test
