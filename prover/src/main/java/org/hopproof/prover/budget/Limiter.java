@@ -22,6 +22,7 @@ import org.hopproof.core.path.Asn;
 import org.hopproof.net.Fingerprint;
 import org.hopproof.prover.budget.BudgetReport.Status;
 import org.hopproof.prover.budget.LedgerEntry.EntryType;
+import org.hopproof.prover.budget.RecentCharges.Charge;
 import org.hopproof.transport.Refusal;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -46,6 +47,7 @@ final class Limiter {
     private final LedgerCheckpointer checkpointer;
     private final AsnSet exhaustedQueriers = new AsnSet();
     private final IntSet pendingSubjects = new IntOpenHashSet(0);
+    private final RecentCharges recentCharges = new RecentCharges();
 
     /** The snapshots that other hosts have sent to a new host, until it has one from each. */
     private Map<Fingerprint, List<LedgerEntry>> partnerSnapshots = Map.of();
@@ -134,6 +136,13 @@ final class Limiter {
                 recordEntry(EntryType.BUCKET, 0, bucket, startMillis + getRefillIntervalMillis(bucket));
             }
             recordEntry(EntryType.GUESS, subject, querier, nowMillis);
+            recentCharges.addCharge(
+                    subject,
+                    new Charge(
+                            querier,
+                            nowMillis,
+                            getRefillIntervalMillis(ALL_QUERIERS),
+                            getRefillIntervalMillis(querier)));
             pendingSubjects.add(subject);
             requestCheckpoint(subject);
             refreshBuckets();
@@ -228,6 +237,7 @@ final class Limiter {
 
     private void recordEntry(LedgerEntry entry) {
         account.apply(entry);
+        recentCharges.observeEntry(entry);
         ledger.append(entry);
     }
 
@@ -262,6 +272,7 @@ final class Limiter {
     /** Brings the limits up to the ledger's clock. */
     synchronized void refreshLimits() {
         account.removeExpired(ledger.getTimeMillis());
+        recentCharges.removeRefilledCharges(ledger.getTimeMillis());
         refreshBuckets();
         Status status = getStatus();
         if (status != loggedStatus && (status == Status.NEAR_LIMIT || status == Status.EXHAUSTED)) {
@@ -374,7 +385,7 @@ final class Limiter {
 
     /**
      * Adopts the free subjects of another ledger's snapshot of this account, with their queriers for the report, and the
-     * public subjects that no reset has ended.
+     * public subjects that no reset has ended. It refunds the charges that the other host has made too.
      */
     synchronized void mergeFreeSubjects(List<LedgerEntry> snapshot) {
         int previousFreeCount = account.freeSubjects.getSize();
@@ -399,7 +410,19 @@ final class Limiter {
         if (account.freeSubjects.getSize() > previousFreeCount) {
             publishFreeSubjects();
         }
+        for (Charge charge : recentCharges.removeDuplicates(snapshot, account.share.hostSlot())) {
+            refundCharge(ALL_QUERIERS, charge.timeMillis() + charge.sharedIntervalMillis());
+            refundCharge(charge.querier(), charge.timeMillis() + charge.querierIntervalMillis());
+        }
         observePartnerShare(snapshot);
+    }
+
+    /** Returns to {@code bucket} the part of a charge that cannot have refilled yet, which lasts until {@code endMillis}. */
+    private void refundCharge(int bucket, long endMillis) {
+        long refundMillis = endMillis - ledger.getTimeMillis();
+        if (refundMillis > 0 && account.refillEndMillis.containsKey(bucket)) {
+            recordEntry(EntryType.BUCKET, 0, bucket, account.refillEndMillis.get(bucket) - refundMillis);
+        }
     }
 
     /** Notes what another host has spent, according to its {@code snapshot} of this account. */
@@ -500,6 +523,7 @@ final class Limiter {
 
     synchronized void addSnapshotEntries(List<LedgerEntry> entries) {
         account.addSnapshotEntries(entries);
+        recentCharges.addSnapshotEntries(account.asn, entries);
     }
 
     synchronized Status getStatus() {

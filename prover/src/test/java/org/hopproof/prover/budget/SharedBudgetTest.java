@@ -21,6 +21,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Two hosts of one network. */
 class SharedBudgetTest extends BudgetTestBase {
@@ -79,6 +81,60 @@ class SharedBudgetTest extends BudgetTestBase {
         assertThat(standby.spendBudget()).isEqualTo(CHARGE_LIMIT / 2);
         assertThat(standby.sendQuestion(QUERIER, CHARGEABLE[0], 0, answerToken).isAnswered())
                 .isTrue();
+    }
+
+    private void exchangeLedgersTwice() {
+        for (int round = 0; round < 2; round++) {
+            fixture.group.mergeFreeSubjects(exportLedger(standby)).join();
+            standby.group.mergeFreeSubjects(exportLedger(fixture)).join();
+        }
+    }
+
+    @Test
+    void questionThatBothHostsAnswerCostsOneCharge() throws IOException {
+        standby.sendQuestion(QUERIER + 1, CHARGEABLE[3]);
+        for (int index = 0; index < 3; index++) {
+            standby.sendQuestion(QUERIER, CHARGEABLE[index]);
+            fixture.sendQuestion(QUERIER, CHARGEABLE[index]);
+        }
+
+        exchangeLedgersTwice();
+
+        assertThat(standby.sendQuestion(QUERIER, PROVIDER).isAnswered()).isTrue();
+        standby.restart();
+        standby.budget.setShare(1, 2);
+        exchangeLedgersTwice();
+        assertThat(List.of(fixture.getSpentChargeCount(), standby.getSpentChargeCount()))
+                .containsExactly(3, 1);
+        assertThat(fixture.spendBudget() + standby.spendBudget()).isEqualTo(CHARGE_LIMIT - 4);
+    }
+
+    @Test
+    void mergedCopyOfAChargeRefundsNothing() {
+        standby.sendQuestion(QUERIER, CHARGEABLE[0]);
+        fixture.sendQuestion(QUERIER, CHARGEABLE[1]);
+
+        exchangeLedgersTwice();
+        standby.group.mergeFreeSubjects(exportLedger(standby)).join();
+
+        assertThat(fixture.spendBudget() + standby.spendBudget()).isEqualTo(CHARGE_LIMIT - 2);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void chargeThatWasResetOrHasRefilledIsNotRefunded(boolean isReset) {
+        standby.sendQuestion(QUERIER, CHARGEABLE[0]);
+        fixture.sendQuestion(QUERIER, CHARGEABLE[0]);
+        if (isReset) {
+            standby.budget.reset().join();
+        } else {
+            standby.advanceTime(BudgetSettings.WINDOW.dividedBy(CHARGE_LIMIT / 2));
+        }
+        standby.spendBudget();
+
+        standby.group.mergeFreeSubjects(exportLedger(fixture)).join();
+
+        assertThat(standby.spendBudget()).isZero();
     }
 
     @Test
