@@ -5,10 +5,18 @@ A model found it, testing the fix of [bug-light-loss-suspends-datagrams.md](bug-
 
 **Cause** (by reading and simulation). At 10% loss, a sample of 200 datagrams often reaches the 12% that suspends the path. Nothing checked whether TCP did better.
 
-**Fix.** A suspension has no effect while 2 or more of the link's last 32 pings took over twice its round trip, as one that is retransmitted does.
+**A first fix** ignored a suspension while 2 of the link's last 32 pings took over twice its round trip, as one that is retransmitted does.
+A model found, testing 863cd0c4, that 3% loss of TCP then kept relays on a path that lost half of its datagrams.
 
-**Result.** On a loaded machine, 102 of 1,184 (9%) and 152 of 895 (17%) timed out. At 5% loss, 34 of 1,218 did, and with 20% loss of UDP alone, none of 941.
+**Fix.** A suspension has no effect while the share of those late pings is at least half the share of lost datagrams.
 
-**Cost.** Pings that an overloaded relay delays count too. A lossy UDP path then stays in use, as in 0.3.0. Speed: not measured.
+| Timeouts at 20 questions a second; each figure is one run on a loaded machine | First fix | Now |
+|---|---|---|
+| UDP loses 50%, TCP 3% | 15.9% | 5.2% |
+| UDP loses 30%, TCP 3% | 12.4% | 8.7% |
+| UDP is blocked, TCP loses 3% | 7.2% | Not run |
+| Both lose 10% | 4.4%, 7.0% | 6.5%, 4.9% |
 
-**Tests.** `CongestionWindowTest.pathStaysInUseWhileTheConnectionLosesPacketsToo` and `suspensionFollowsTheConnectionsLoss`.
+**Cost.** Pings that an overloaded relay delays count too. If enough are late, a lossy UDP path stays in use, as in 0.3.0. Speed: not measured.
+
+**Tests.** `CongestionWindowTest.pathStaysInUseWhileTheConnectionLosesPacketsToo`, `suspensionFollowsTheConnectionsLoss` and `connectionThatLosesFarLessDoesNotEndASuspension`.

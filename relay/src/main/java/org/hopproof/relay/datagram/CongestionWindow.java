@@ -11,7 +11,7 @@ import org.hopproof.relay.link.Timing;
  * the few losses that the parity repairs. It halves, once in a round trip, when over 2% are lost, and admits nothing
  * while the other end does not acknowledge. Loss that persists at the minimum size is no congestion of its own making, and
  * suspends the path if it exceeds what the parity repairs. A suspension has no effect while the TCP connection, which
- * would take the frames, loses packets too. Not thread-safe.
+ * would take the frames, loses a comparable share of its packets. Not thread-safe.
  */
 final class CongestionWindow {
     static final int MIN_SIZE = 4;
@@ -23,11 +23,11 @@ final class CongestionWindow {
 
     private static final int SAMPLE_SIZE = 200;
 
-    /** The parity repairs one loss in about 10. This many among {@link #SAMPLE_SIZE} datagrams are clearly more. */
-    private static final int UNREPAIRABLE_LOSS_COUNT = 24;
+    /** The parity repairs one loss in about 10. This share of {@link #SAMPLE_SIZE} datagrams is clearly more. */
+    private static final double UNREPAIRABLE_LOSS_RATE = 0.12;
 
-    /** This many late pongs among the last 32 mark the connection as lossy. A loss of 10% each way delays about 6. */
-    private static final int LOSSY_LATE_PONG_COUNT = 2;
+    /** The connection is no better from this ratio of late pongs to lost datagrams on. Equal losses give a ratio near 2. */
+    private static final double LOSSY_LATE_PONG_RATIO = 0.5;
 
     /** After the first congestion, the window grows by this fraction in a round trip. Before it, it doubles. */
     private static final double GROWTH_AFTER_LOSS = 1.0 / 16;
@@ -43,6 +43,9 @@ final class CongestionWindow {
     /** One bit for each of the last 32 pongs, set if it was late. */
     private int latePongBits;
 
+    /** The pongs in {@link #latePongBits}, which are fewer than 32 on a new link. */
+    private int pongCount;
+
     private double size = INITIAL_SIZE;
     private double growth = 1;
     private long sentSequence;
@@ -53,11 +56,11 @@ final class CongestionWindow {
     private long sampleStartSequence;
     private long sampleStartLostCount;
 
-    /** Of the sample for {@link #isLossUnrepairable}, which congestion does not end early. */
+    /** Of the sample for {@link #lossRate}, which congestion does not end early. */
     private long fullSampleStartSequence;
 
     private long fullSampleStartLostCount;
-    private boolean isLossUnrepairable;
+    private double lossRate;
     private long waitStartNanos;
     private long suspensionEndNanos;
     private boolean isSuspended;
@@ -80,7 +83,8 @@ final class CongestionWindow {
         int bucket = HashCommon.mix(flowId) & (flowBytes.length - 1);
         boolean exceedsShare = flowBytes[bucket] > size * Datagrams.MAX_FRAGMENT_LENGTH / FLOW_SHARE_DIVISOR;
         isSuspended &= nowNanos - suspensionEndNanos < 0;
-        boolean prefersConnection = isSuspended && Integer.bitCount(latePongBits) < LOSSY_LATE_PONG_COUNT;
+        boolean prefersConnection = isSuspended
+                && Integer.bitCount(latePongBits) < LOSSY_LATE_PONG_RATIO * lossRate * Math.max(1, pongCount);
         if (prefersConnection || usedCount >= (exceedsShare ? size / 2 : size) || !isReachable(nowNanos)) {
             return false;
         }
@@ -124,7 +128,7 @@ final class CongestionWindow {
         if (isOutdated) {
             sampleStartLostCount = lostCount;
         } else if (sampleLostCount * SAMPLE_SIZE >= CONGESTED_LOSS_COUNT * Math.max(SAMPLE_SIZE, sampleSize)) {
-            if (size < 2 * MIN_SIZE && isLossUnrepairable && !isSuspended) {
+            if (size < 2 * MIN_SIZE && lossRate >= UNREPAIRABLE_LOSS_RATE && !isSuspended) {
                 isSuspended = true;
                 suspensionEndNanos = nowNanos + TimeUnit.MILLISECONDS.toNanos(Timing.AVOID_MILLIS);
             }
@@ -144,14 +148,14 @@ final class CongestionWindow {
     /** Takes the round trip of a ping on the connection. A retransmission at least doubles it. */
     void recordConnectionRoundTrip(int millis) {
         connectionRoundTrip.addSample(millis);
+        pongCount = Math.min(Integer.SIZE, pongCount + 1);
         latePongBits = (latePongBits << 1) | (millis > 2 * connectionRoundTrip.getMillis() ? 1 : 0);
     }
 
     private void updateLossRate() {
         long sampleSize = acknowledgedSequence - fullSampleStartSequence;
         if (sampleSize >= SAMPLE_SIZE) {
-            isLossUnrepairable =
-                    (lostCount - fullSampleStartLostCount) * SAMPLE_SIZE >= UNREPAIRABLE_LOSS_COUNT * sampleSize;
+            lossRate = (double) (lostCount - fullSampleStartLostCount) / sampleSize;
             fullSampleStartSequence = acknowledgedSequence;
             fullSampleStartLostCount = lostCount;
         }

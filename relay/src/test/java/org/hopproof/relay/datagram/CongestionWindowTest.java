@@ -144,11 +144,18 @@ class CongestionWindowTest {
     @Test
     void suspensionFollowsTheConnectionsLoss() {
         assertThat(countSuspendedSeconds(10, 0.3, Integer.MAX_VALUE)).isPositive();
-        countSuspendedSeconds(4, 0.3, 2);
+        countSuspendedSeconds(14, 0.3, 2);
         assertThat(countSuspendedSeconds(10, 0.3, 5)).isZero();
 
         countSuspendedSeconds(32, 0.3, Integer.MAX_VALUE);
         assertThat(countSuspendedSeconds(200, 0.3, 40)).isGreaterThan(170);
+    }
+
+    /** Two or three of 32 pongs are late, as when the connection loses 3% each way. */
+    @ParameterizedTest
+    @ValueSource(doubles = {0.3, 0.5})
+    void connectionThatLosesFarLessDoesNotEndASuspension(double lossProbability) {
+        assertThat(countSuspendedSeconds(600, lossProbability, 12)).isGreaterThan(510);
     }
 
     @Test
