@@ -73,6 +73,9 @@ record ChangePreparer(
         StoredNetwork network = prover.getNetwork();
         int leafCount = round.directory().getSize();
         StoredCommitment row = Optional.ofNullable(findLostRow(logged))
+                // Equal edits identify the repetition in a store; see LoggedNetwork.awaitsRepetition.
+                .map(lost -> lost.withCustomerEdits(
+                        network.customerEdits().merge(lost.metadata().customerEdits())))
                 .or(() -> Optional.ofNullable(logged.findCurrentRow(network)))
                 .orElseGet(() -> network.createInitialRow(leafCount));
         return planner.planRecommit(row, logged.getLastEpoch() + 1, leafCount, round);

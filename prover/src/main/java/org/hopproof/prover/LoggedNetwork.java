@@ -8,6 +8,7 @@ import java.util.stream.Stream;
 import org.hopproof.log.directory.Directory;
 import org.hopproof.log.directory.NetworkKeys;
 import org.hopproof.net.Fingerprint;
+import org.hopproof.prover.store.CustomerEdits;
 import org.hopproof.prover.store.InSyncSet;
 import org.hopproof.prover.store.LocalHistory;
 import org.hopproof.prover.store.NetworkSecrets;
@@ -226,15 +227,44 @@ record LoggedNetwork(Directory directory, int index) {
      * takeover reaches it again, and can lose epochs, after which the latest row would pass for an acknowledged one.
      */
     StoredNetwork voidFencedChange(StoredNetwork network) {
-        if (network.pendingFence() > getFence()) {
-            return network.withPendingFence(StoredNetwork.VOID_FENCE);
+        StoredCommitment repetition = findRepetition(network);
+        // A voided repetition is a lost commitment again.
+        StoredNetwork marked = repetition == null || hasPendingChange(network)
+                ? network
+                : network.withHistory(network.history().withLoggedRoot(repetition.root()));
+        boolean hasFencedRow = marked.pendingFence() != StoredNetwork.VOID_FENCE
+                && marked.pendingFence() != getFence()
+                && marked.commitments().stream().anyMatch(row -> row.epoch() > getLastEpoch());
+        if (hasFencedRow && findCurrentRow(marked) != null && findLostRow(marked) == null) {
+            return replacePending(promoteSecrets(marked), null, null);
         }
-        boolean hasFencedRow = network.pendingFence() != StoredNetwork.VOID_FENCE
-                && network.pendingFence() < getFence()
-                && network.commitments().stream().anyMatch(row -> row.epoch() > getLastEpoch());
-        return hasFencedRow && findCurrentRow(network) != null && findLostRow(network) == null
-                ? replacePending(promoteSecrets(network), null, null)
-                : network;
+        return marked.pendingFence() > getFence() ? marked.withPendingFence(StoredNetwork.VOID_FENCE) : marked;
+    }
+
+    /**
+     * Returns the commitment after the current one if it has other providers or peers, and its customers are already in
+     * effect. It repeats one that a forced recovery has lost, since any other change of those lists adds an edit.
+     */
+    private @Nullable StoredCommitment findRepetition(StoredNetwork network) {
+        List<StoredCommitment> rows = network.commitments();
+        StoredCommitment current = findCurrentRow(network);
+        if (current == null || !network.isUpgraded()) {
+            return null;
+        }
+        StoredCommitment last = rows.get(rows.size() - 1);
+        CustomerEdits edits = last.metadata().customerEdits();
+        return last.epoch() == getLastEpoch() + 1
+                        && !last.policy().hasSameCommittedLists(current.policy())
+                        && (network.history().isLoggedRoot(last.root())
+                                || (!edits.equals(current.metadata().customerEdits())
+                                        && edits.equals(network.customerEdits())))
+                ? last
+                : null;
+    }
+
+    /** Returns whether the stored customers belong to a commitment that the log has lost, and has yet to accept again. */
+    boolean awaitsRepetition(StoredNetwork network) {
+        return findLostRow(network) != null || findRepetition(network) != null;
     }
 
     /** Returns the latest commitment if a forced recovery has set the log back to an earlier root, or to before all. */

@@ -303,7 +303,7 @@ final class NetworkState {
      * changed the customers since, and the in-sync set cannot show that, because the recovery has lowered the fence.
      */
     private boolean mayLackLaterChange(LoggedNetwork logged) {
-        return logged.findLostRow(prover.getNetwork()) != null
+        return logged.awaitsRepetition(prover.getNetwork())
                 && prover.lacksCommitterCopy()
                 && !storeRequests.removesHost(Objects.requireNonNull(logged.findCommitter()));
     }

@@ -124,9 +124,10 @@ final class NetworkTrees {
         followLog(logged, round);
         epochs.getAll().forEach(tree -> tree.refreshKeys(round.keyDirectory(), keys));
         CommittedPolicy current = epochs.getCurrent();
-        if (logged.findLostRow(prover.getNetwork()) != null) {
+        if (logged.awaitsRepetition(prover.getNetwork())) {
             // The stored customers belong to the lost commitment, which the committer is about to repeat.
-            prover.publish(ProverStatus.of(State.STARTING, 0), null, List.of());
+            CommittedPolicy pending = epochs.getPending();
+            prover.publish(ProverStatus.of(State.STARTING, 0), null, pending == null ? List.of() : List.of(pending));
             return;
         }
         if (current == null) {

@@ -1,0 +1,112 @@
+package org.hopproof.prover;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.hopproof.net.Polling.waitUntil;
+import static org.hopproof.prover.ProverFixture.NONE;
+import static org.hopproof.prover.ProverFixture.asns;
+
+import java.io.IOException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.hopproof.core.policy.Policy;
+import org.hopproof.log.directory.Commands;
+import org.hopproof.log.directory.Directory;
+import org.hopproof.prover.ProverFixture.TestHost;
+import org.hopproof.prover.ProverStatus.State;
+import org.hopproof.prover.store.SecretsRequest;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** While hosts repeat a commitment that a forced recovery has lost, none combines the lists of two policies. */
+class RepeatedCommitmentTest extends StandbyTestBase {
+    private static final Policy LOST_POLICY = new Policy(1, asns(3), NONE, asns(7));
+    private static final Policy LATER_POLICY = new Policy(1, asns(3), NONE, asns(7, 8));
+
+    private void raiseFence() {
+        fixture.log
+                .appendAll(Commands.raiseFence(
+                        fixture.log.getDirectory(), 1, fixture.networks.get(1).keys(), second.fingerprint, 1))
+                .join();
+    }
+
+    /** Leaves both hosts running with a pending repetition, whose append does not reach the log. */
+    private void startRepetition(boolean losesFence) throws IOException {
+        waitUntilReplicated();
+        Directory recovered = fixture.log.getDirectory();
+        if (losesFence) {
+            raiseFence();
+        }
+        first.getProver(1).setPolicy(LOST_POLICY).join();
+        waitUntil(() -> LOST_POLICY.equals(findDecidingPolicy(second)));
+        if (losesFence) {
+            first.getProver(1).setPolicy(LATER_POLICY).join();
+        }
+        second.stop();
+        first.stop();
+        forceRecovery(recovered);
+        AtomicBoolean isAppending = new AtomicBoolean();
+        first.appender = commands -> {
+            isAppending.set(true);
+            return new CompletableFuture<>();
+        };
+        first.startAsync();
+        second.startAsync();
+        waitUntil(() -> isAppending.get() && hasPendingChange(first) && hasPendingChange(second));
+    }
+
+    private boolean hasPendingChange(TestHost host) {
+        return getLogged().hasPendingChange(host.getProver(1).getNetwork());
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void hostsAreNotReadyWhileTheRepetitionIsPending(boolean losesFence) throws IOException {
+        startRepetition(losesFence);
+
+        assertThat(first.getProver(1).getStatus().state()).isNotEqualTo(State.READY);
+        assertThat(second.getProver(1).getStatus().state()).isNotEqualTo(State.READY);
+    }
+
+    @Test
+    void takeoverDuringTheRepetitionKeepsTheWholePolicy() throws IOException {
+        startRepetition(true);
+        first.stop();
+        submitRequest(second, SecretsRequest.removeHost(first.fingerprint));
+        waitUntil(() -> findDecidingPolicy(second) != null);
+
+        assertThat(findDecidingPolicy(second).providers()).containsExactly(3);
+        assertThat(findDecidingPolicy(second).customers()).containsExactly(7, 8);
+    }
+
+    @Test
+    void secondRecoveryDoesNotRepeatAChangeThatTheFirstHasVoided() throws IOException {
+        waitUntilReplicated();
+        Directory beforeEpoch = fixture.log.getDirectory();
+        first.getProver(1).setPolicy(LOST_POLICY).join();
+        waitUntilReplicated();
+        Directory beforeFence = fixture.log.getDirectory();
+        raiseFence();
+        first.mirror.syncNow().join();
+        waitUntil(() -> first.getProver(1).getNetwork().inSyncSet().fence() == getLoggedFence());
+        first.appender = commands -> new CompletableFuture<>();
+        first.getProver(1).setPolicy(new Policy(1, asns(20), NONE, NONE));
+        waitUntil(() -> hasPendingChange(second));
+        restartAfterRecovery(beforeFence);
+        first.getProver(1).setPolicy(LATER_POLICY).join();
+        restartAfterRecovery(beforeEpoch);
+
+        assertThat(findDecidingPolicy(first).providers()).containsExactly(3);
+        assertThat(findDecidingPolicy(first).customers()).containsExactly(7, 8);
+    }
+
+    private void restartAfterRecovery(Directory recovered) throws IOException {
+        second.stop();
+        first.stop();
+        first.appender = fixture.log::append;
+        forceRecovery(recovered);
+        first.start();
+        second.start();
+        waitUntil(() -> findDecidingPolicy(first) != null);
+    }
+}
