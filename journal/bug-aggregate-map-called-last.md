@@ -10,4 +10,4 @@ Deleting `local-AS` unconditionally would announce an aggregate that has this co
 
 **Cost.** Four bytes for each rejection in FRR, and one more route map entry for each change of an aggregate. An own map that deletes both marks and keeps `local-AS` still loses its aggregate (from reading); the manual forbids that.
 
-**Test:** `FrrRecoveryTest.announcesAnAsSetAggregateWhoseOwnMapReplacesItsLargeCommunities`.
+**Tests:** `FrrRecoveryTest.announcesAnAsSetAggregateWhoseOwnMapReplacesItsLargeCommunities`; `DifferentialTest` (`AGGREGATE_WITH_OWN_MAP`).

@@ -120,6 +120,9 @@ class DifferentialTest {
         /** FRR aggregates them with "as-set". Its path also lists the ASNs of leaks, so only its presence is compared. */
         AS_SET_AGGREGATE(Topology.FULL_MESH),
 
+        /** That aggregate has its own route map, which replaces its large communities. */
+        AGGREGATE_WITH_OWN_MAP(Topology.FULL_MESH),
+
         /** FRR queues its iBGP updates, so a leak and its rejection arrive while a valid route's withdrawal waits. */
         QUEUED_WITHDRAWALS(Topology.FULL_MESH),
 
@@ -161,10 +164,15 @@ class DifferentialTest {
             this.faults = faults;
         }
 
+        boolean hasAsSetAggregate() {
+            return this == AS_SET_AGGREGATE || this == AGGREGATE_WITH_OWN_MAP;
+        }
+
         boolean appliesTo(RouterKind kind) {
             return switch (this) {
                 case UNRESOLVABLE_NEXT_HOP -> kind.isBird();
                 case AS_SET_AGGREGATE,
+                        AGGREGATE_WITH_OWN_MAP,
                         QUEUED_WITHDRAWALS,
                         INTERNAL_ALIAS,
                         GRACEFUL_SHUTDOWN,
@@ -236,7 +244,7 @@ class DifferentialTest {
             lab.namespace.writeFile("forwarder.py", FORWARDER);
             lab.namespace.startProgram("forwarder", "python3 forwarder.py");
         }
-        if (scenario == Scenario.AS_SET_AGGREGATE) {
+        if (scenario.hasAsSetAggregate()) {
             announcements.put("aggregated", AGGREGATED_ROUTE);
         }
         if (scenario == Scenario.NODE_SUBNET_LEAK) {
@@ -319,6 +327,15 @@ class DifferentialTest {
         switch (scenario) {
             case SUMMARY_ONLY_AGGREGATE -> addAggregate(router, "summary-only");
             case AS_SET_AGGREGATE -> addAggregate(router, isPlain ? "as-set" : "as-set route-map HOPPROOF-AGGREGATE");
+            case AGGREGATE_WITH_OWN_MAP -> {
+                router.applyCommands(
+                        "route-map OWN-AGGREGATE permit 10",
+                        "set large-community " + (isPlain ? "64510:1:3" : "64510:9234:3"));
+                if (!isPlain) {
+                    router.applyCommands("route-map OWN-AGGREGATE permit 10", "call HOPPROOF-AGGREGATE");
+                }
+                addAggregate(router, "as-set route-map OWN-AGGREGATE");
+            }
             case QUEUED_WITHDRAWALS -> router.applyCommands("router bgp", "neighbor INTERNAL advertisement-interval 3");
             case GRACEFUL_SHUTDOWN -> router.applyCommands("router bgp", "bgp graceful-shutdown");
             case INTERNAL_ALIAS -> {
@@ -479,8 +496,7 @@ class DifferentialTest {
         }
         String prepends = random.nextInt(3) == 0 ? " " + getFirstAsn(neighbor) : "";
         // An "as-set" aggregate would inherit NO_ADVERTISE.
-        String statements =
-                random.nextInt(12) == 0 && scenario != Scenario.AS_SET_AGGREGATE ? Announcement.NO_ADVERTISE : "";
+        String statements = random.nextInt(12) == 0 && !scenario.hasAsSetAggregate() ? Announcement.NO_ADVERTISE : "";
         if (scenario == Scenario.STALE_ROUTES
                 && routerIndex == 0
                 && neighbor.ordinal() == number % Neighbor.SHIPPED.size()) {
@@ -556,7 +572,7 @@ class DifferentialTest {
     /** A neighbor drops an AS_SET that has its own ASN, which only the route server's never is. */
     private Map<String, String> readComparedState(BorderNetwork network) throws IOException {
         Map<String, String> state = network.readState();
-        if (scenario == Scenario.AS_SET_AGGREGATE) {
+        if (scenario.hasAsSetAggregate()) {
             List<String> announcedKeys = IntStream.range(0, routerCount)
                     .mapToObj(index -> SUMMARY_PREFIX + " to " + Neighbor.ROUTE_SERVER.getLinkName(index))
                     .filter(state::containsKey)
