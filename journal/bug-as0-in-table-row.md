@@ -10,4 +10,6 @@ a leading 0 from labeled and JSON paths, which have no weight.
 **Limit.** A row whose spacing has collapsed to single spaces stays ambiguous: `0 100 0 7` is read as the path `7`. No fix is possible: a row with metric 0, preference 100, weight 0 and the path `7` collapses to the same bytes as one with weight 0 and the path `100 0 7`.
 Refusing those bytes would refuse the usual iBGP row, which 0.3.0 and its manual accept.
 
-**Test.** `MisreadRouteTest.keepsAs0InAPath`.
+**Cost.** Not measured.
+
+**Test.** `MisreadRouteTest.keepsAs0InAPath`. `VerifyCommandTest.refusesAs0InARowThatHasLostItsSpacing` shows the limit, and is expected to fail.

@@ -5,7 +5,7 @@ A model found it while testing 72a28ff1 with GoBGP 3.10, which omits the identif
 **Cause.** The node stored such routes under identifier 0, so they replaced each other and no later withdrawal matched.
 
 **Fixed** (`UnidentifiedRoutes`): the node keeps every path of a peer's first pre-policy table. A prefix's paths end once there were as many withdrawals with unknown identifiers.
-So GoBGP's leaks are no longer missing after a reconnection. The cost was not measured. Tests: `BmpSessionTest.routesWithoutPathIdentifiersEndWithAsManyUnknownIdentifiers`, `gobgp_add_path_restart.py`.
+So GoBGP's leaks are no longer missing after a reconnection. The cost was not measured. Tests: `BmpSessionTest.routesWithoutPathIdentifiersEndWithAsManyUnknownIdentifiers`. It was also run with GoBGP, by a script that is not in the repository.
 
 **Open,** because the messages lack the information:
 

@@ -1,6 +1,6 @@
 # An orderly stop of a host left live questions from a distant site undecided
 
-[scale.md](scale.md#two-open-results-of-release-020) recorded up to 45 misses for each stop.
+A model found it in [its measurements](scale.md#two-open-results-of-release-020), with up to 45 misses for each stop.
 
 **Cause.** Queriers learned of the stop only from a bounce at the host's relay, and asked the standby a round trip later.
 

@@ -1,6 +1,6 @@
 # Most of a burst of policy edits at three hosts failed
 
-`StandbyTest` found it: of 30 edits that are sent to three hosts at once, it requires that 5 are acknowledged, and that failed in 14 of 80 runs. No acknowledged edit was lost.
+A model found it with `StandbyTest`: of 30 edits that are sent to three hosts at once, it requires that 5 are acknowledged, and that failed in 14 of 80 runs. No acknowledged edit was lost.
 
 - **Measured.** 13 to 18 edits were acknowledged in 20 runs at 1b5a8ba4, and 4 to 13 in 14 runs at bb33cdf4, with the in-sync set. With the fix, all 30 were in each of 30 runs. The machine was loaded each time.
 - **Cause.** A standby took over whenever it saw no pending change, and so voided the one that the committer had just begun. The in-sync set lengthened the time before it saw one.

@@ -8,4 +8,6 @@ the new host, although the account of the first network was outdated.
 **Fix.** A host that still runs a network marks the account of each departed network as lost, when it sees the departure or at its next start.
 Its metrics omit that account. A network that returns is then `ledger_lost` even if it paid nothing elsewhere, and the host's start warns of the lost account.
 
+**Cost.** Such a network needs `budget reset`. Speed was not measured.
+
 **Test.** `MovedLedgerTest.chargesOfAnotherNetworkDoNotMakeADepartedAccountCurrent`.

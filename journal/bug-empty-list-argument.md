@@ -6,4 +6,6 @@ Found by a model, testing 72a28ff1, in a dry run. Other members would then rejec
 
 **Fix.** `policy set` refuses it before it contacts the node; `none` is the documented empty list. `policy add` and `remove` still ignore it.
 
+**Cost.** A script that empties a list with `""` must pass `none`.
+
 **Test.** `OperatorCommandsTest.refusesAnEmptyArgumentForAList`.

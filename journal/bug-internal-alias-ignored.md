@@ -11,4 +11,4 @@ The configurations of 0.3.0 never set it and delete all of `7909` on eBGP import
 
 **Cost.** Operators set the new community on such sessions, as the script now does.
 
-**Tests:** `AlternativesTest.anIbgpRouteWithoutAUsableNextHopTakesItsSessionsAlias` and `anIbgpRouteNeverUsesAnAliasWhichMayBeAnotherRouters`; `DifferentialTest` (`INTERNAL_ALIAS`); `frr_internal_alias_ignored.py` on FRR 8.4.4 and 10.3.
+**Tests:** `AlternativesTest.anIbgpRouteWithoutAUsableNextHopTakesItsSessionsAlias` and `anIbgpRouteNeverUsesAnAliasWhichMayBeAnotherRouters`; `DifferentialTest` (`INTERNAL_ALIAS`). A script that is not in the repository ran it on FRR 8.4.4 and 10.3.

@@ -4,6 +4,6 @@ A model found it while testing the fixes of 0.4.0 on real processes. The node li
 
 **Cause.** With a loopback listener the rejection had the leak's global next hop, as in 0.3.0, and FRR forwards on the link-local one.
 
-**Fix.** The node sends [a rejection with each next hop](bug-rejection-behind-tunnel.md), which has the cost and the Java test. The dummy address alone was tried first: without a route to it, every IPv6 leak stayed.
+**Fix.** The node sends [a rejection with each next hop](bug-rejection-behind-tunnel.md), which has the cost. The dummy address alone was tried first: without a route to it, every IPv6 leak stayed.
 
-**Test:** `frr_tunnel_leaker_next_hop.py`, on FRR 8.4.4 and 10.3.
+**Test:** `AlternativesTest.aLoopbackListenerSendsARejectionWithEachNextHopAndWithdrawsBoth`. A script that is not in the repository ran it on FRR 8.4.4 and 10.3.

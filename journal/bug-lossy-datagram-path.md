@@ -1,6 +1,6 @@
 # A UDP path between relays stayed in use however many datagrams it lost
 
-The journal listed it at 72a28ff1. In a simulated path with 15% loss, the window still admitted about 50 messages a second, none of which is retransmitted.
+A model had listed it in the journal at 72a28ff1. In a simulated path with 15% loss, the window still admitted about 50 messages a second, none of which is retransmitted.
 
 **Cause.** Loss only halved the window, down to 4 datagrams, and any acknowledgement kept the path reachable.
 

@@ -1,6 +1,6 @@
 # An old disk or backup of a network's only host drops changes of customers, unnoticed
 
-It is a documented limit, and it is still open.
+A model had documented it as a limit, and it is still open.
 
 - **Cause.** Only that disk records the change.
 - **Why no fix exists.** Take two runs that copy the disk and later start from the copy. Only one changes a customer in between. The log must not show the change, so it is the same in both,

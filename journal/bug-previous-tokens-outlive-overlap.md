@@ -7,4 +7,5 @@ A model found it, testing ff77d149. It was never released.
 - **Cause.** Since 300b1649 an overlap's bundle held each answer under the previous key too. A bundle has no expiry, so only another epoch ended that, which needs a host of this version and a write.
 - **Fix.** That commit was undone. [Its replacement](bug-overlap-opens-no-sealed-answer.md) has each relay check the overlap against its clock, as a host does for each live question.
   A fix for each trigger would have left the case in which all hosts are down.
+- **Cost.** That of the replacement.
 - **Test.** `SealingTest.previousTokensOpenNoSealedAnswerAfterTheOverlapWithoutAnotherEpoch`.

@@ -1,6 +1,6 @@
 # Relays and hosts redialed a failing relay every 200 ms, each time with a TLS handshake
 
-[scale.md](scale.md#1000-machines-with-sealed-answers) listed it as a possible cause of a federation with 300 one-core relays that never finished starting.
+A model [listed it](scale.md#1000-machines-with-sealed-answers) as a possible cause of a federation with 300 one-core relays that never finished starting.
 
 **Cause.** A link was reopened at the next tick, so a relay that was short of CPU got up to 1,500 handshakes a second from 299 peers.
 

@@ -9,4 +9,4 @@ Either alone failed: the leaker [can choose a next hop that does not resolve](bu
 
 **Cost.** Two routes for each rejection, only toward a router whose OPEN has the host name capability, as FRR's does by default. Without that condition, BIRD on the node's machine got them too. Not measured.
 
-**Tests:** `AlternativesTest.aLoopbackListenerSendsARejectionWithEachNextHopAndWithdrawsBoth`, and `frr_node_behind_tcp_tunnel.py --ipv4` on FRR 8.4.4 and 10.3.
+**Tests:** `AlternativesTest.aLoopbackListenerSendsARejectionWithEachNextHopAndWithdrawsBoth`. A script that is not in the repository ran it on FRR 8.4.4 and 10.3.

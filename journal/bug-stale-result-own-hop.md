@@ -6,4 +6,6 @@ Found by a model, testing 72a28ff1. A client would take the neighbor for the ver
 
 **Fix.** It has an unproven hop to the verifier, unless the role is `observer`.
 
+**Cost.** Such a result has one more hop. Speed was not measured.
+
 **Test.** `ProvenLeakTest.staleLogRetractsTheLeak`.

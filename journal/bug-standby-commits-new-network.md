@@ -1,6 +1,6 @@
 # A standby that started first became the committer of a new network, so a lab's roles depended on timing
 
-`FaultBenchTest` found it on a loaded machine: the host that it emptied was the first host of no network, so its planted fault lost nothing. No release had the bug.
+A model found it with `FaultBenchTest` on a loaded machine: the host that it emptied was the first host of no network, so its planted fault lost nothing. No release had the bug.
 
 **Cause.** To let a standby go on alone after a second admission, any listed host could bind itself first.
 

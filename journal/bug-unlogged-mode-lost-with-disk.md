@@ -3,6 +3,7 @@
 A model found it by reading the first fixes of 0.4.0; 72a28ff1 has it too.
 
 - **Trigger.** The log and all other hosts are unreachable during the change. Before any returns, the host stops, and restarts on an earlier copy of its disk.
+- **Cause.** Only that disk records the change.
 - **Why no fix is possible.** Take two runs in which the host, in mode `enforce`, is cut off, stops, and starts on the same copy of its disk. In the second run it has also acknowledged `report-only` before the stop.
   No message has left it in between, so the log, the other hosts and the disk are equal in both runs, and the host acts alike in both. One of three things must therefore give:
 

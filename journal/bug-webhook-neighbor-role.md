@@ -6,4 +6,6 @@ Found by a model, testing 72a28ff1: `neighbor_role` stood beside the neighbor's 
 
 **Fix.** The role is removed. A receiver that needs it can read the incident from the API.
 
+**Cost.** A notification no longer has `neighbor_role`.
+
 **Test.** `LeakTrackerTest.notifiesOnceForAnIncidentThatFlapsAndOutlastsARestart`.
