@@ -1,6 +1,8 @@
 # Several tests had been eased when the code that they cover was rewritten
 
-A model found them in [two reviews](promise-check.md) of the tests' history.
+A model found them in [two reviews](promise-check.md) of the tests' history, and the last three rows in later ones.
+
+**Cause.** A rewrite changed a limit or a layout, or made a test depend on timing, and the test was adapted to pass. **Fix:**
 
 | Test | Now |
 |---|---|
@@ -12,5 +14,8 @@ A model found them in [two reviews](promise-check.md) of the tests' history.
 | `VoidedTreeTest` | Asserts again that a request which reaches the former committer is valid. The standby stays in its warm-up, so that round trips do not choose the host |
 | `AnswerCacheTest` | Stricter for each link. The old 98,000 links in 12 MiB were a full table of the old layout, at 128 bytes each. The test fills the present one: 160,000 in 16 MiB, at 105. A second test bounds every size, also right after a doubling, to 202 bytes a link. 98,000 links now lie just past a doubling and take 15.5 MiB; fitting them would need a higher load factor, and so longer searches for each verdict |
 | `BgpSessionTest`, `UpdateParserTest` | Unchanged. The first asserts the exact batch at which reading stops, and the second lost only the test of a removed class |
+| `MovedLedgerTest` | Moves with the stored in-sync set again. Its callers stop the committer first, so that no exclusion is recorded |
+| `RelayBundlesTest`, the expired cases | The periodic scan could remove the bundle before the lookup. `LookupHandlerTest` looks it up in virtual time, while it is stored |
+| `CollusionBenchTest` | Accepts [a repeated measurement](bug-stall-empties-leak-measurement.md) only after a recorded stall |
 
 **Cost.** None in the product.

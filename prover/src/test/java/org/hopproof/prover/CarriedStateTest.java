@@ -147,8 +147,9 @@ class CarriedStateTest extends StandbyTestBase {
 
     @Test
     void moveCarriesAllButTheHosts() throws IOException {
-        second.stop();
+        // In the other order the committer could exclude the standby, and the move would then wait for a policy.
         first.stop();
+        second.stop();
         TestHost moved = fixture.createHost();
         FileTrees.copySecret(first.dataDirectory, moved.dataDirectory);
         configureSettings(moved, Identity.generate(), Path.of(moved.dataDirectory + "-rejoin"));

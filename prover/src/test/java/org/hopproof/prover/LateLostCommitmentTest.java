@@ -101,8 +101,11 @@ class LateLostCommitmentTest extends StandbyTestBase {
     @Test
     void lostCommitmentReturnsIfNoChangeHasFollowed() throws IOException {
         loseEpochs(2);
+        first.start();
+        // Until the lost commitment is appended again, the hosts decide from the log's earlier epoch.
+        waitUntil(() -> fixture.getLoggedEpoch(1) > 1);
 
-        assertBothHostsDecideFrom(LOST_POLICY);
+        assertBothRunningHostsDecideFrom(LOST_POLICY);
     }
 
     /** Leaves only the first host running, with a lost commitment, after the second has added a customer. */

@@ -20,7 +20,6 @@ import org.hopproof.prover.budget.BudgetReport;
 import org.hopproof.prover.budget.BudgetReport.Status;
 import org.hopproof.prover.budget.BudgetSettings;
 import org.hopproof.prover.budget.LedgerImport;
-import org.hopproof.prover.store.InSyncSet;
 import org.hopproof.prover.store.NodeStore;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -176,8 +175,6 @@ class MovedLedgerTest extends ProverTestBase {
     }
 
     static void moveNetwork(TestHost host) throws IOException {
-        // A standby's stop may or may not exclude it, and a move after an exclusion waits for a policy.
-        StandbyTestBase.updateStore(host, network -> network.withInSyncSet(InSyncSet.NONE));
         try (NodeStore store = NodeStore.open(host.dataDirectory)) {
             store.setMoveRequested(List.of(1), true);
         }

@@ -22,6 +22,8 @@ class MovedStandbyTest extends StandbyTestBase {
     @Test
     void anOldLedgerOfTheStandbyIsLost() throws IOException {
         waitUntilProves(second, first.getProver(1).getPolicy());
+        // A running committer could exclude the standby during its restart, and the move would then wait for a policy.
+        first.stop();
         Path disk = copyDisk(second);
         MovedLedgerTest.payCharge(second);
 

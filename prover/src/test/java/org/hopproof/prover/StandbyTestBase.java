@@ -77,6 +77,14 @@ abstract class StandbyTestBase extends ProverTestBase {
         diskWithoutStandby = copyDisk(first);
         logWithoutStandby = fixture.log.getDirectory();
         second = addStandby();
+        // The committer excludes a standby that it called before that listened, and may not have appended this yet.
+        // The read barrier merges a copy on the committer's thread, and so follows that append.
+        waitUntil(() -> first.group
+                .getReadBarrier()
+                .awaitCurrent(first.getProver(1))
+                .handle((hosts, failure) -> failure == null)
+                .join());
+        waitUntilReplicated();
     }
 
     void configureReplication(TestHost host) throws IOException {
