@@ -9,6 +9,7 @@ import org.hopproof.core.path.LinkTokens;
 import org.hopproof.core.path.Role;
 import org.hopproof.core.path.Update;
 import org.hopproof.core.verdict.Reason;
+import org.hopproof.core.verdict.Result;
 import org.hopproof.core.verdict.Verdict;
 import org.hopproof.verifier.SimulatedProver.Behavior;
 import org.junit.jupiter.api.Test;
@@ -53,6 +54,27 @@ class ConcurrentLookupTest extends SimulationTestBase {
 
         assertThat(peer.waitForResult(pathCount - 1).verdict).isEqualTo(Verdict.VALID);
         assertThat(readCount.get() / pathCount).as("reads of each path").isLessThan(20);
+    }
+
+    /** A forged half takes the shared lookup, so each later path has its own, whose hit wakes all paths at that end. */
+    @Test
+    void hitsOfOtherPathsDoNotTimeOutTheClaimsOfAPeering() {
+        assertThat(router.verifyUpdate(createPath(PEERING_PATH)).lacksLinkToken).isTrue();
+        federation.provers.get(WEST).roundTripMillis = 50;
+        long requestId = 1_000;
+        router.session.verify(requestId, createTaggedPath(PEERING_PATH), false);
+        federation.advanceTime(10);
+        for (int index = 1; index <= 10; index++) {
+            Update update = createTaggedPath(PEERING_PATH);
+            long secondHalf = index == 1 ? 7 : SimulatedRelay.getSecondHalf(WEST, EAST);
+            LinkTokens.attachToken(update, WEST, LinkTokens.EXPORT_SECOND_MARKER, secondHalf);
+            router.session.verify(requestId + index, update, false);
+        }
+
+        Result result = router.waitForResult(requestId);
+        assertThat(result.verdict)
+                .as("the verdict, with the reason %s", result.reason)
+                .isEqualTo(Verdict.VALID);
     }
 
     @Test

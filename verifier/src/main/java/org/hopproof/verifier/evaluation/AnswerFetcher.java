@@ -120,6 +120,14 @@ final class AnswerFetcher {
         return mayGetPeerKey && evaluation.mayWait && awaitLookup(querier, endIndex, end, firstHalf, secondHalf);
     }
 
+    /** Returns whether a live question to either end of {@code hop} is in flight, for any path. */
+    boolean isAsking(int hop) {
+        AnswerCache cache = evaluation.getOwner().querier.cache();
+        int end = cache.findEnd(evaluation.path.asns[hop], evaluation.path.asns[hop + 1]);
+        return end != AnswerCache.NO_END
+                && (cache.hasFlag(end, AnswerCache.ASKING) || cache.hasFlag(end ^ 1, AnswerCache.ASKING));
+    }
+
     /** Returns whether the paired claims of {@code hop} are old enough to be asked for again. */
     boolean isRenewalDue(int hop) {
         AnswerCache cache = evaluation.getOwner().querier.cache();

@@ -189,10 +189,14 @@ final class QuestionPlanner {
         }
     }
 
-    /** Counts a round unless one is in flight, and returns their number. */
+    /**
+     * Counts a round unless one is in flight, and returns their number. Any outcome at an end, such as the hit of another
+     * path's lookup, clears {@code END_WAITING} while the question stays in flight.
+     */
     private int countClaimRounds(int hop) {
         int flags = evaluation.getEndFlags(2 * hop) | evaluation.getEndFlags(2 * hop + 1);
-        return evaluation.addInt(Evaluation.CLAIM_ROUND_COUNT, (flags & Evaluation.END_WAITING) == 0 ? 1 : 0);
+        boolean isInFlight = (flags & Evaluation.END_WAITING) != 0 || fetcher.isAsking(hop);
+        return evaluation.addInt(Evaluation.CLAIM_ROUND_COUNT, isInFlight ? 0 : 1);
     }
 
     private static boolean isFailure(Reason cause) {
