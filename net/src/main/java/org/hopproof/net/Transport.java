@@ -34,6 +34,7 @@ import java.nio.channels.ClosedChannelException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
@@ -58,9 +59,6 @@ public class Transport implements AutoCloseable {
 
     private static final Duration POLL_INTERVAL = Duration.ofMillis(1);
     private static final int CONNECT_TIMEOUT_MILLIS = 10_000;
-    private static final ExecutorService RESOLVER =
-            Executors.newFixedThreadPool(4, new DefaultThreadFactory("resolver", true));
-
     private static final ExecutorService BACKGROUND = Executors.newFixedThreadPool(
             2 * Runtime.getRuntime().availableProcessors(), new DefaultThreadFactory("background", true));
 
@@ -68,6 +66,7 @@ public class Transport implements AutoCloseable {
     private final List<EventLoop> eventLoops = new ArrayList<>();
     private final Interceptor interceptor;
     private final AtomicLong pollNanosPerEvent = new AtomicLong();
+    private final NameResolver resolver = new NameResolver(this::resolveName);
 
     public Transport(String threadName, int threadCount, Interceptor interceptor) {
         this(threadName, threadCount, interceptor, 0);
@@ -173,25 +172,42 @@ public class Transport implements AutoCloseable {
         Channel channel = registration.channel();
         var connected = channel.newPromise();
         connected.addListener(ChannelFutureListener.CLOSE_ON_FAILURE);
-        channel.closeFuture().addListener(ignored -> {
+        ChannelFutureListener failOnClose = ignored -> {
             if (!connected.isDone()) {
                 connected.tryFailure(new ClosedChannelException());
             }
-        });
-        registration.addListener(ignored -> RESOLVER.execute(() -> connectIfOpen(target.resolve(), connected)));
+        };
+        channel.closeFuture().addListener(failOnClose);
+        registration.addListener(ignored ->
+                resolveAsync(target).thenAccept(resolved -> connectIfOpen(resolved, connected, failOnClose)));
         return connected;
     }
 
-    private static void connectIfOpen(InetSocketAddress resolved, ChannelPromise connected) {
+    private static void connectIfOpen(
+            InetSocketAddress resolved, ChannelPromise connected, ChannelFutureListener failOnClose) {
+        Channel channel = connected.channel();
         try {
-            connected.channel().eventLoop().execute(() -> {
+            channel.eventLoop().execute(() -> {
                 if (!connected.isDone()) {
-                    connected.channel().connect(resolved, connected);
+                    // If the system call fails, Netty closes the channel before it gives the promise the cause.
+                    channel.closeFuture().removeListener(failOnClose);
+                    channel.connect(resolved, connected);
+                    channel.closeFuture().addListener(failOnClose);
                 }
             });
         } catch (RejectedExecutionException ignored) {
             // The shutdown of the event loop has closed the channel, and so failed the promise.
         }
+    }
+
+    /** Resolves {@code target} without blocking. The result of a failed lookup is an unresolved address. */
+    public CompletableFuture<InetSocketAddress> resolveAsync(Address target) {
+        return resolver.resolveAsync(target);
+    }
+
+    /** Blocks until the name servers answer or time out. */
+    protected InetSocketAddress resolveName(Address target) {
+        return target.resolve();
     }
 
     /** Throws if the process or the machine has no free file descriptor. */
