@@ -17,7 +17,9 @@ import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Queue;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import org.hopproof.core.path.Update;
@@ -59,10 +61,15 @@ public final class StreamClient {
     private final Int2ObjectOpenHashMap<StreamSession> sessions = new Int2ObjectOpenHashMap<>();
     private final PendingRequests pending = new PendingRequests(sessions);
     private final Runnable flushTask = this::runScheduledFlush;
+
+    /** Full buffers that wait for the TLS handshake. The channel counts unsent bytes only after it. */
+    private final Queue<ByteBuf> handshakeBacklog = new ArrayDeque<>();
+
     private final Result timedOut;
     private final Result overloaded;
     private @Nullable Result disconnected;
     private @Nullable ByteBuf output;
+    private long handshakeBacklogBytes;
     private boolean isSecured;
     private boolean isServing;
     private boolean isFlushScheduled;
@@ -180,7 +187,8 @@ public final class StreamClient {
         if (session.refusal != null) {
             return session.refusal;
         }
-        return pending.isFull() || (isSecured && !channel.isWritable()) ? overloaded : null;
+        boolean isWritable = isSecured ? channel.isWritable() : handshakeBacklogBytes <= MAX_UNSENT_BYTES;
+        return pending.isFull() || !isWritable ? overloaded : null;
     }
 
     void sendWithdraw(StreamSession session, long routeId) {
@@ -224,17 +232,23 @@ public final class StreamClient {
     }
 
     private void flushOutput() {
-        writeOutput();
         if (isSecured) {
+            writeOutput();
             channel.flush();
         }
     }
 
     private void writeOutput() {
         ByteBuf buffer = output;
-        if (buffer != null && isSecured) {
-            output = null;
+        if (buffer == null) {
+            return;
+        }
+        output = null;
+        if (isSecured) {
             channel.write(buffer, channel.voidPromise());
+        } else {
+            handshakeBacklogBytes += buffer.readableBytes();
+            handshakeBacklog.add(buffer);
         }
     }
 
@@ -267,6 +281,8 @@ public final class StreamClient {
             output.release();
             output = null;
         }
+        handshakeBacklog.forEach(ByteBuf::release);
+        handshakeBacklog.clear();
         List<StreamSession> lost = sessions.values().stream()
                 .filter(session -> session.refusal == null)
                 .toList();
@@ -338,6 +354,9 @@ public final class StreamClient {
             if (event instanceof SslHandshakeCompletionEvent handshake) {
                 isSecured = handshake.isSuccess();
                 if (isSecured) {
+                    while (!handshakeBacklog.isEmpty()) {
+                        channel.write(handshakeBacklog.remove(), channel.voidPromise());
+                    }
                     flushOutput();
                 } else {
                     disconnect(handshake.cause());

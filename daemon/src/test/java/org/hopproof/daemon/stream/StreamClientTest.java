@@ -14,6 +14,7 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 import org.hopproof.core.path.Role;
 import org.hopproof.core.path.Update;
 import org.hopproof.core.verdict.Reason;
@@ -204,6 +205,29 @@ class StreamClientTest implements StreamListener {
         });
         assertThat(takeEvent("result", 1).detail).contains("70000");
         assertThat(takeEvent("result", 2).verdict).isEqualTo(Verdict.VALID);
+    }
+
+    @Test
+    void refusesPast64MebibytesBeforeTheHandshakeAndSendsTheRestAfterIt() throws Exception {
+        int requestsPerMebibyte = 1024;
+        Update update = Update.of(Role.PROVIDER, IntStream.range(1000, 1250).toArray());
+        // The handshake cannot start before this task ends.
+        int acceptedCount = loop.submit(() -> {
+                    StreamSession session = createClient(StreamFixture.IDENTITY.getFingerprint(), LONG_TIMEOUT)
+                            .openSession(1, "secret-1", this);
+                    int tag = 0;
+                    while (events.isEmpty() && tag < 80 * requestsPerMebibyte) {
+                        session.verify(tag++, update, false);
+                    }
+                    return tag - 1;
+                })
+                .get();
+
+        assertThat(acceptedCount).isBetween(62 * requestsPerMebibyte, 66 * requestsPerMebibyte);
+        assertThat(takeEvent("result", acceptedCount).reason).isEqualTo(Reason.OVERLOADED);
+        for (int count = 0; count < acceptedCount; count++) {
+            assertThat(events.poll(60, TimeUnit.SECONDS).result().verdict).isEqualTo(Verdict.VALID);
+        }
     }
 
     @Test
