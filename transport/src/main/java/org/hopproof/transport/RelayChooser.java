@@ -1,6 +1,7 @@
 package org.hopproof.transport;
 
 import io.netty.channel.ChannelFuture;
+import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -8,7 +9,9 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.hopproof.log.directory.Directory;
@@ -24,6 +27,9 @@ final class RelayChooser {
     private static final long NEAR_NANOS = TimeUnit.MILLISECONDS.toNanos(Timing.NEAR_MILLIS);
 
     private static final int CONNECTS_PER_BATCH = 32;
+
+    /** Exceeds the 5 s after which glibc asks the next name server. */
+    private static final long RESOLVE_TIMEOUT_MILLIS = 8_000;
 
     private RelayChooser() {}
 
@@ -60,7 +66,7 @@ final class RelayChooser {
         List<Integer> candidates = new ArrayList<>(shared.keySet());
         Collections.shuffle(candidates);
         if (candidates.size() > HostRoute.MAX_RELAY_COUNT) {
-            Map<Integer, Long> nanos = measureConnects(shared, candidates, transport);
+            Map<Integer, Long> nanos = measureConnects(resolveAddresses(shared, candidates, transport), transport);
             long nearNanos =
                     NEAR_NANOS + nanos.values().stream().min(Long::compare).orElse(0L);
             candidates.sort(
@@ -72,10 +78,32 @@ final class RelayChooser {
                 .toArray();
     }
 
-    /** Returns the time of a TCP handshake with each relay that completed one: the better of two, for a cold JVM's sake. */
-    private static Map<Integer, Long> measureConnects(
+    /** Returns the IP address of each candidate that resolves in time, in order, so that DNS time is not taken for distance. */
+    private static Map<Integer, Address> resolveAddresses(
             Map<Integer, RelayRecord> shared, List<Integer> candidates, Transport transport)
             throws InterruptedException {
+        Map<Integer, CompletableFuture<InetSocketAddress>> lookups = new LinkedHashMap<>();
+        CountDownLatch finished = new CountDownLatch(candidates.size());
+        for (int index : candidates) {
+            Address address = Objects.requireNonNull(shared.get(index)).address();
+            lookups.put(index, transport.resolveAsync(address));
+        }
+        lookups.values().forEach(lookup -> lookup.thenRun(finished::countDown));
+        finished.await(RESOLVE_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS);
+        Map<Integer, Address> addresses = new LinkedHashMap<>();
+        lookups.forEach((index, lookup) -> {
+            InetSocketAddress resolved = lookup.getNow(null);
+            if (resolved != null && !resolved.isUnresolved()) {
+                addresses.put(index, new Address(resolved.getAddress().getHostAddress(), resolved.getPort()));
+            }
+        });
+        return addresses;
+    }
+
+    /** Returns the time of a TCP handshake with each relay that completed one: the better of two, for a cold JVM's sake. */
+    private static Map<Integer, Long> measureConnects(Map<Integer, Address> addresses, Transport transport)
+            throws InterruptedException {
+        List<Integer> candidates = List.copyOf(addresses.keySet());
         Map<Integer, Long> nanos = new ConcurrentHashMap<>();
         for (int start = 0; start < candidates.size(); start += CONNECTS_PER_BATCH) {
             List<Integer> batch = candidates.subList(start, Math.min(candidates.size(), start + CONNECTS_PER_BATCH));
@@ -84,7 +112,7 @@ final class RelayChooser {
                 long endNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(Timing.REPLY_TIMEOUT_MILLIS);
                 for (int index : batch) {
                     long startNanos = System.nanoTime();
-                    Address address = Objects.requireNonNull(shared.get(index)).address();
+                    Address address = Objects.requireNonNull(addresses.get(index));
                     attempts.add(transport
                             .connect(transport.getNextEventLoop(), address, channel -> {})
                             .addListener(attempt -> {
