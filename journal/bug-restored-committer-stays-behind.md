@@ -9,4 +9,5 @@ A model noted it as the cost of [an earlier fix](bug-old-disk-ends-exclusion.md)
 - **Cost.** A lost standby needs `standby remove` first. A backup that lacks a change of customers is used if no remaining host has the change.
 - **Remains.** A standby's backup from before its exclusion needs the committer, or `policy set`. That committer may be running and cut off, and acknowledge changes without a limit,
   so trusting the backup would give wrong verdicts even if it was current at the restore.
+  [The log's history](bug-network-move-waits-after-two-starts.md) does not help: this case has an exclusion, as has every loss of a standby beside a running committer.
 - **Tests.** `RestoredCommitterTest`, whose `backupOfAStandby…` is expected to fail, and `CustomerFaultTest`.

@@ -43,8 +43,16 @@ final class HistoryReader {
     /** Returns the history of the network's present admission. If that is not read yet, starts to and returns null. */
     @Nullable
     NetworkHistory pollHistory(LoggedNetwork logged, Round round) {
+        return pollHistory(logged, round, 0);
+    }
+
+    /** Like {@link #pollHistory(LoggedNetwork, Round)}, for a history that reaches {@code minFence}. */
+    @Nullable
+    NetworkHistory pollHistory(LoggedNetwork logged, Round round, int minFence) {
         NetworkHistory history = histories.get(logged.directory().getAsn(logged.index()));
-        if (history != null && history.admissionRevision() == logged.getAdmissionRevision()) {
+        if (history != null
+                && history.admissionRevision() == logged.getAdmissionRevision()
+                && history.fence() >= minFence) {
             return history;
         }
         if (replay == null && (!isBlockMissing || round.nowNanos() - failureNanos >= MISSING_BLOCK_RETRY_DELAY_NANOS)) {

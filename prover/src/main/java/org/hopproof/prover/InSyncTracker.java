@@ -10,6 +10,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.hopproof.log.client.LogView;
 import org.hopproof.log.directory.HostRecord;
+import org.hopproof.log.directory.NetworkHistory;
 import org.hopproof.net.Fingerprint;
 import org.hopproof.prover.CustomerSearch.Result;
 import org.hopproof.prover.replication.FormerHosts;
@@ -36,7 +37,9 @@ final class InSyncTracker {
     private final FormerHosts formerHosts;
     private final CustomerSearch search;
     private final FenceRaiser fenceRaiser;
+    private final HistoryReader historyReader;
     private @Nullable Long outOfSyncNanos;
+    private boolean isReadingHistory;
     private boolean hasSeenLog;
 
     /** The root of a commitment with a whole list of customers, which supersedes the changes that this host may lack. */
@@ -49,7 +52,8 @@ final class InSyncTracker {
     /** The hosts that had the {@link #copiedState} before {@link #copySync} was sent. */
     private List<Fingerprint> copiedHosts = List.of();
 
-    InSyncTracker(Prover prover, FormerHosts formerHosts, FenceRaiser fenceRaiser) {
+    InSyncTracker(Prover prover, FormerHosts formerHosts, FenceRaiser fenceRaiser, HistoryReader historyReader) {
+        this.historyReader = historyReader;
         this.fenceRaiser = fenceRaiser;
         this.prover = prover;
         this.formerHosts = formerHosts;
@@ -88,6 +92,7 @@ final class InSyncTracker {
             set = set.withRestored(false);
         }
         boolean isInSync = set.includesHost(round.host(), logged.getFence(), isCommitter);
+        isReadingHistory = false;
         if (!isCommitter) {
             set = updateStandbySet(set, logged, round, isMoveRequested);
         } else if (!logged.isOutdated(network) && (isInSync || pollRecovery(set, logged, round, isMoveRequested))) {
@@ -151,6 +156,9 @@ final class InSyncTracker {
     private InSyncSet updateStandbySet(InSyncSet set, LoggedNetwork logged, Round round, boolean isMoveRequested) {
         boolean isHosted = logged.isHostedBy(round.host());
         if (!isHosted) {
+            if (isMoveRequested && needsHistory(set, logged)) {
+                return checkBackupAgainstHistory(set, logged, round);
+            }
             if (set.hosts().isEmpty()
                     || (isMoveRequested
                             && logged.listStandbys().isEmpty()
@@ -173,6 +181,34 @@ final class InSyncTracker {
                 : set.addHosts(listHosts().stream().filter(logged::isHostedBy).toList());
     }
 
+    /** Returns whether only the log's blocks can show that a backup is valid. One of version 0.3.0 has an empty set. */
+    private boolean needsHistory(InSyncSet set, LoggedNetwork logged) {
+        return hasNoHostToAsk()
+                && !listHosts().isEmpty()
+                && !logged.listStandbys().isEmpty()
+                && set.fence() >= set.minFence()
+                && set.fence() < logged.getFence() - InSyncSet.MAX_FENCE_LAG;
+    }
+
+    /**
+     * Returns the backup's {@code set}, which is invalid if an exclusion has followed it. The fence alone cannot show that,
+     * since two starts of the committer raise it as much, but an exclusion is one block of the log.
+     */
+    private InSyncSet checkBackupAgainstHistory(InSyncSet set, LoggedNetwork logged, Round round) {
+        int minFence = logged.getFence() - InSyncSet.MAX_FENCE_LAG;
+        NetworkHistory history = historyReader.pollHistory(logged, round, logged.getFence());
+        if (history != null) {
+            return set.fence() >= history.exclusionFence() ? set : invalidateSet(set, minFence);
+        }
+        isReadingHistory = !historyReader.isBlockMissing();
+        return isReadingHistory ? set : invalidateSet(set, minFence);
+    }
+
+    /** Returns whether a move lacks the key that the network's hosts accept. */
+    private boolean hasNoHostToAsk() {
+        return formerHosts.listHosts(prover.getNetwork()).isEmpty() && !prover.hasPartners();
+    }
+
     /** Returns whether this host, which was out of sync, has or has superseded every acknowledged change by now. */
     private boolean pollRecovery(InSyncSet set, LoggedNetwork logged, Round round, boolean isMoveRequested) {
         if (Arrays.equals(replacementRoot, logged.getRoot())) {
@@ -190,16 +226,20 @@ final class InSyncTracker {
 
     /** Merges the copies of the hosts that a move stops, and returns whether this host has their changes. */
     Result pollMoveSearch(LoggedNetwork logged, Round round) {
+        if (isReadingHistory) {
+            return Result.WAITING;
+        }
         Result result = search.pollResult(logged, round);
         StoredNetwork network = prover.getNetwork();
         InSyncSet set = network.inSyncSet();
         // The backup's set may have grown since under the same fence, which only the other hosts know.
         // Without the former key, the backup must be of a host that was in sync, and it does not say which host it is
         // of. It is not of a host that its secrets no longer list, since a removed host gets no later secrets.
+        // An only host is not listed either, but has an empty set if it is in sync.
         boolean hasNoOtherSource =
                 (search.hasAllReplies() && (set.hosts().isEmpty() || formerHosts.wasOnlyHostInSync(network)))
-                        || (formerHosts.listHosts(network).isEmpty()
-                                && !prover.hasPartners()
+                        || (hasNoHostToAsk()
+                                && !listHosts().isEmpty()
                                 && set.excludedHosts().stream().noneMatch(listHosts()::contains));
         return result == Result.NOT_FOUND && hasNoOtherSource && set.fence() >= set.minFence() ? Result.FOUND : result;
     }

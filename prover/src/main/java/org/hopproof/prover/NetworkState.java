@@ -96,7 +96,7 @@ final class NetworkState {
         bundles = new NetworkBundles(prover);
         trees = new NetworkTrees(prover);
         fenceRaiser = new FenceRaiser(prover);
-        inSyncTracker = new InSyncTracker(prover, formerHosts, fenceRaiser);
+        inSyncTracker = new InSyncTracker(prover, formerHosts, fenceRaiser, historyReader);
         requests = new RequestQueue(prover, inSyncTracker);
         storeRequests = new StoreRequests(prover);
         search = new CommitmentSearch(prover);

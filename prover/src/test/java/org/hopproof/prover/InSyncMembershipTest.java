@@ -199,7 +199,7 @@ class InSyncMembershipTest extends StandbyTestBase {
                 .join();
         Prover prover = first.getProver(1);
         InSyncTracker tracker =
-                new InSyncTracker(prover, new FormerHosts(first.dataDirectory), new FenceRaiser(prover));
+                new InSyncTracker(prover, new FormerHosts(first.dataDirectory), new FenceRaiser(prover), null);
         AtomicInteger syncCount = new AtomicInteger();
         Round round = new Round(null, null, first.fingerprint, 0, 0, null, syncCount::incrementAndGet, null);
 

@@ -11,12 +11,15 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.hopproof.core.policy.Policy;
+import org.hopproof.log.client.MissingBlockException;
+import org.hopproof.log.directory.Commands;
 import org.hopproof.log.directory.Directory;
+import org.hopproof.log.directory.NetworkKeys;
 import org.hopproof.net.FileTrees;
-import org.hopproof.net.KnownIssue;
 import org.hopproof.prover.ProverFixture.TestHost;
 import org.hopproof.prover.replication.MoveFile;
 import org.hopproof.prover.store.Access;
+import org.hopproof.prover.store.InSyncSet;
 import org.hopproof.prover.store.NodeStore;
 import org.hopproof.prover.store.SecretsRequest;
 import org.hopproof.prover.store.StoredNetwork;
@@ -126,20 +129,145 @@ class MoveDataLossTest extends StandbyTestBase {
     }
 
     @Test
-    @KnownIssue // Two starts raise the fence as much as an exclusion does.
     void moveWithoutTheFormerKeyProceedsAfterTwoStartsOfTheCommitter() throws IOException {
+        excludeHost(second);
+        second.start();
+        waitUntilReplicated();
+        restoreWithoutKey(first);
+        stopHostsAndRaiseFence(1, 1);
+        moved.start();
+
+        assertThat(moved.getProver(1).getStatus()).isNotEqualTo(InSyncStatus.OUT_OF_SYNC);
+        waitUntilMoved(withCustomers());
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 2})
+    void moveWithoutTheFormerKeyFindsAnExclusionBetweenStarts(int earlierStartCount) throws IOException {
+        restoreWithoutKey(second);
+        restartCommitter(earlierStartCount);
+        excludeHost(second);
+        addCustomer(first, 8).join();
+        second.start();
+        waitUntilReplicated();
+        restartCommitter(2);
+        moved.start();
+
+        assertMoveIsRefused();
+    }
+
+    @Test
+    void moveWithoutTheFormerKeyFindsAnExclusionDuringItsReadOfTheHistory() throws IOException {
+        restoreWithoutKey(second);
+        restartCommitter(2);
+        CompletableFuture<Void> requested = new CompletableFuture<>();
+        CompletableFuture<Void> released = new CompletableFuture<>();
+        moved.blockReader = height -> {
+            requested.complete(null);
+            return released.thenCompose(unused -> fixture.log.readBlocks(height));
+        };
+        CompletableFuture<Void> ready = moved.startAsync();
+        waitUntil(requested::isDone);
+        excludeHost(second);
+        addCustomer(first, 8).join();
+        released.complete(null);
+        waitUntil(ready::isDone);
+
+        assertMoveIsRefused();
+    }
+
+    @Test
+    void moveWithoutTheFormerKeyAssumesAnExclusionIfTheHistoryIsLost() throws IOException {
+        restoreWithoutKey(second);
+        restartCommitter(2);
+        moved.blockReader = height -> CompletableFuture.failedFuture(new MissingBlockException(height));
+        moved.start();
+
+        assertMoveIsRefused();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void moveWithoutTheFormerKeyTrustsABackupOfVersion030UnlessAStandbyWasExcluded(boolean isExcluded)
+            throws IOException {
+        addCustomer(first, 7).join();
+        restoreWithoutKey(first);
+        stopHostsAndRaiseFence(1, isExcluded ? 2 : 1);
+        downgradeStore(moved);
+        moved.start();
+
+        if (isExcluded) {
+            assertMoveIsRefused();
+        } else {
+            waitUntilMoved(withCustomers(7));
+        }
+    }
+
+    @Test
+    void moveWithoutTheFormerKeyDistrustsAnExcludedStandbyThatHasRemovedAllHosts() throws IOException {
+        excludeHost(second);
+        addCustomer(first, 8).join();
+        InSyncSet fetchedSet = first.getProver(1).getNetwork().inSyncSet();
+        first.stop();
+        updateStore(second, network -> network.withInSyncSet(fetchedSet));
+        second.start();
+        submitRequest(second, SecretsRequest.revokeAll("router", "operator"));
+        waitUntil(() -> getLogged().isLogged(second.getProver(1).getNetwork().secrets())
+                && getLogged().listStandbys().isEmpty());
+        restoreWithoutKey(second);
+        moved.start();
+
+        assertThat(moved.getProver(1).getStatus()).isEqualTo(InSyncStatus.OUT_OF_SYNC);
+        assertThat(getLogged().findCommitter()).isEqualTo(second.fingerprint);
+    }
+
+    /** The backup and the log are the same if the standby acknowledges no change. */
+    @Test
+    void backupOfAnUnfinishedMoveWaitsForTheChangesThatTheMoveFetched() throws IOException {
+        second.stop();
+        addCustomer(first, 9).join();
+        Path backup = moved.dataDirectory.resolveSibling("unfinished-move");
+        FileTrees.copySecret(moved.dataDirectory, backup);
+        moved.start();
+        waitUntilMoved(withCustomers(9));
+        first.stop();
+        restoreBackup(moved, backup);
+        assertThat(findDecidingPolicy(moved)).isNull();
+
+        first.start();
+        waitUntilMoved(withCustomers(9));
+    }
+
+    private void restoreWithoutKey(TestHost source) throws IOException {
         Files.delete(moved.dataDirectory.resolve("replaced-host.pem"));
-        updateStore(moved, network -> first.getProver(1).getNetwork());
-        for (int startCount = 0; startCount < 2; startCount++) {
+        updateStore(moved, network -> source.getProver(1).getNetwork());
+    }
+
+    private void restartCommitter(int startCount) throws IOException {
+        for (int index = 0; index < startCount; index++) {
             int fence = getLoggedFence();
             first.stop();
             first.start();
             waitUntil(() -> getLoggedFence() >= fence + 2);
             waitUntilReplicated();
         }
-        moved.start();
+    }
 
-        assertThat(moved.getProver(1).getStatus()).isNotEqualTo(InSyncStatus.OUT_OF_SYNC);
+    /** A start has one round trip, and an exclusion two. A real start on a loaded machine could also exclude the standby. */
+    private void stopHostsAndRaiseFence(int... roundTripCounts) throws IOException {
+        NetworkKeys keys = first.getProver(1).getNetwork().keys();
+        first.stop();
+        second.stop();
+        for (int count : roundTripCounts) {
+            fixture.log
+                    .appendAll(Commands.raiseFence(fixture.log.getDirectory(), 1, keys, second.fingerprint, count))
+                    .join();
+        }
+    }
+
+    private void assertMoveIsRefused() {
+        waitUntil(() -> moved.getProver(1).getStatus().equals(InSyncStatus.OUT_OF_SYNC));
+        assertThat(getLogged().findCommitter()).isEqualTo(first.fingerprint);
     }
 
     /** A host of version 0.3.0 binds itself again unless its secrets are outdated. */

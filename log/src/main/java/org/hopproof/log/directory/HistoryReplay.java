@@ -23,10 +23,14 @@ public final class HistoryReplay {
 
     private record NetworkKey(int asn, ByteBuffer signingKey) {}
 
+    /** A takeover by a standby and one back. */
+    private static final int ROUND_TRIP_LENGTH = 2;
+
     private final ChainHead target;
     private final Set<Integer> asns;
     private final DirectoryEditor editor;
     private final Map<NetworkKey, KeyChain> chains = new HashMap<>();
+    private final Map<Integer, Integer> exclusionFences = new HashMap<>();
 
     /** The replay ends at the head of {@code targetDirectory}. */
     public HistoryReplay(Directory targetDirectory, Set<Integer> asns) {
@@ -50,13 +54,28 @@ public final class HistoryReplay {
     public void applyBlocks(List<Block> blocks) {
         for (Block block : blocks) {
             if (getNextHeight() <= target.height()) {
-                editor.applyBlock(block.toDelta(), (position, operation, key) -> recordOperation(operation));
+                applyBlock(block);
             }
         }
         if (getNextHeight() > target.height() && !isComplete()) {
             throw new BadInputException(
                     "the history ends at " + editor.getHead() + ", but the directory is at " + target);
         }
+    }
+
+    private void applyBlock(Block block) {
+        Map<Integer, Integer> takeoverCounts = new HashMap<>();
+        editor.applyBlock(block.toDelta(), (position, operation, key) -> {
+            recordOperation(operation);
+            if (operation instanceof HostOperation.TakeOver takeover && asns.contains(takeover.asn())) {
+                takeoverCounts.merge(takeover.asn(), 1, Integer::sum);
+            }
+        });
+        takeoverCounts.forEach((asn, count) -> {
+            if (count > ROUND_TRIP_LENGTH) {
+                exclusionFences.put(asn, editor.getNetwork(asn).slots().fence());
+            }
+        });
     }
 
     private void recordOperation(Operation operation) {
@@ -96,7 +115,9 @@ public final class HistoryReplay {
                                 network.admissionRevision(),
                                 chain.revokedSequence,
                                 chain.revokedCommitter,
-                                Set.copyOf(chain.sequences)));
+                                Set.copyOf(chain.sequences),
+                                network.slots().fence(),
+                                exclusionFences.getOrDefault(asn, 0)));
             }
         }
         return histories;

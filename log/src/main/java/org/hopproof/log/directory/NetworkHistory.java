@@ -12,9 +12,14 @@ import org.jspecify.annotations.Nullable;
  * @param revokedSequence the last security sequence number that a revocation has reset, or 0
  * @param revokedCommitter the last committer that a revocation has unbound, or null
  * @param sequences every security sequence number that the member has appended
+ * @param fence the member's fence at the end of this history
+ * @param exclusionFence its fence after the last block with more than one round trip of {@link Commands#raiseFence}, by
+ *     which a committer excludes a standby; or 0
  */
 public record NetworkHistory(
         int admissionRevision,
         long revokedSequence,
         @Nullable Fingerprint revokedCommitter,
-        Set<Long> sequences) {}
+        Set<Long> sequences,
+        int fence,
+        int exclusionFence) {}
