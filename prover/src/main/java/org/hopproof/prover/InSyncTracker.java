@@ -116,16 +116,19 @@ final class InSyncTracker {
         return hasChanged;
     }
 
-    /** A backup of version 0.3.0 or earlier has an empty set and no role. On the committer, it counts as the committer's. */
+    /** A backup of version 0.3.0 or earlier has an empty set, with the fence of its last change, and no role. */
     private InSyncSet fillRestoredSet(InSyncSet set, LoggedNetwork logged) {
         if (!set.isRestored() || !set.hosts().isEmpty()) {
             return set;
         }
         InSyncSet unmarked = set.withRestored(false);
+        // Two hosts exchange their roles at each step of the fence. With three, the fence does not show the earlier
+        // role.
+        boolean wasCommitter = listHosts().size() == 2 && (logged.getFence() - set.fence()) % 2 == 0;
         return logged.listStandbys().isEmpty()
                         || listHosts().stream().noneMatch(host -> host.equals(logged.findCommitter()))
                 ? unmarked
-                : unmarked.addHosts(listHosts()).recordRole(true).withRestored(true);
+                : unmarked.addHosts(listHosts()).recordRole(wasCommitter).withRestored(true);
     }
 
     /** Returns the set with which a committer starts. It is invalid if the log shows that the disk is an old one. */

@@ -145,6 +145,27 @@ class RestoredCommitterTest extends StandbyTestBase {
     }
 
     @Test
+    void laggingBackupFromBeforeTheUpgradeIsNotTrustedAfterItsHostsTakeover() throws IOException {
+        addCustomer(first, 5).join();
+        downgradeStore(second);
+        Path backup = copyDisk(second);
+        waitUntilReplicated();
+        addCustomer(first, 6).join();
+        submitRequest(second, SecretsRequest.replaceCredential(Access.ROUTER, "router"));
+        waitUntilReplicated();
+        copySecrets(second, backup);
+        excludeHost(first);
+        restoreBackup(second, backup);
+        submitRequest(second, SecretsRequest.removeHost(first.fingerprint));
+        waitUntil(() -> !getLogged().isHostedBy(first.fingerprint));
+        // A start searches at once, and a running host only after a delay.
+        second.stop();
+        second.start();
+
+        assertThat(findDecidingPolicy(second)).isNull();
+    }
+
+    @Test
     void backupFromBeforeTheUpgradeRestoresToReadyAfterARemoval() throws IOException {
         Path backup = takeBackupBeforeUpgrade();
         excludeHost(second);
