@@ -29,10 +29,21 @@ If one is answered 30 ms before any route of the questions, it carries them for 
 
 The overdue route gets no probe: its answer would end that route's avoidance, which a relay that drops only questions could use.
 
-**Still open.** With the prover 60 ms from its relays, the two slow links caused 100 timeouts, nearly all in the first 4 s (one run). By reading, a distant host's retry timer is longer than
-the gaps that the new delay causes, so its late replies keep arriving and no search starts. A fix must start one at a late reply, and tell a slow route from a busy host.
-`SlowRelayTest.questionsFindTheOnlyFastRouteWhileLateRepliesKeepArriving` is expected to fail.
+**A distant prover.** Its retry timer is longer than the gaps that the new delay causes, so its late replies kept arriving, and they end a search.
+Now a reply that is 85 ms late sends an empty message on the routes together, that of the questions included (`RouteComparison`). A busy host delays them equally. A route that leads by 30 ms becomes the detour.
 
-**Cost.** A relay probe crosses one link between relays, and each event loop sends one empty message in 30 s to a prover that has a slow link. Up to three empty messages for each silence of a host. Not measured.
+| Prover 60 ms from its relays, 50 questions a second, a loaded machine | Timeouts in the 12 s after each fault |
+|---|---|
+| Before | 168, 105, 90 |
+| One comparison a second | 5, 27, 8, 113, 9, 9 |
+| Two a second, and a retry may change the route meanwhile | 66, 20, 8, 4, 12, 23 |
+| And replies are matched to their probes | 36, 11, 9, 9, 21, 9 |
 
-**Tests.** `SlowRelayTest`: `questionsLeaveTheSlowRelay`, with a slow relay for each host, `oldOrMissingReportIsRenewedByAProbeAndNotByQuestions` and `questionsFindTheOnlyFastRouteBeforeTheRoundTripsShowIt`.
+A trace explained one long outage of the third build: an empty reply has no id, so the late reply to an earlier probe won the comparison for a slow route. `OutstandingProbes` counts them for each route.
+Questions that are sent before the first late reply has shown the fault, about 0.4 s, can still time out.
+
+**Cost.** A relay probe crosses one link between relays, and each event loop sends one empty message in 30 s to a prover that has a slow link. Up to three empty messages for each silence of a host, and four for each comparison: twice a second at most, once in 5 s for a host that stays late, and one start in 5 ms for an event loop.
+A lost or delayed probe can move the questions to a slower route for 30 s, unless that makes them 85 ms late. Speed: not measured.
+
+**Tests.** `SlowRelayTest`: `questionsLeaveTheSlowRelay`, with a slow relay for each host, `oldOrMissingReportIsRenewedByAProbeAndNotByQuestions`, `questionsFindTheOnlyFastRouteBeforeTheRoundTripsShowIt`,
+`questionsFindTheOnlyFastRouteWhileLateRepliesKeepArriving` and `replyToAnEarlierProbeDoesNotCountForTheLatestOne`.

@@ -6,6 +6,7 @@ import static org.hopproof.relay.link.Timing.RETRY_MILLIS;
 
 import org.hopproof.log.directory.HostRoute;
 import org.hopproof.relay.link.RoundTripEstimator;
+import org.hopproof.relay.link.Timing;
 import org.hopproof.transport.DetourSearch.Route;
 import org.jspecify.annotations.Nullable;
 
@@ -32,9 +33,13 @@ final class Destination {
 
     private static final int UNKNOWN_MILLIS = -1;
 
+    /** A host that stays late after a comparison is probably overloaded, and probes add to its load. */
+    private static final int LATE_COMPARISON_INTERVAL_MILLIS = 5_000;
+
     final int hostIndex;
     final AttemptRing attempts = new AttemptRing();
     final Lateness lateness = new Lateness();
+    final OutstandingProbes probes = new OutstandingProbes();
     Peer peer;
 
     /** The height of the directory by which {@link #peer} is current. A reference would keep one old directory for each host. */
@@ -85,7 +90,13 @@ final class Destination {
     @Nullable
     DetourSearch detourSearch;
 
-    /** The result of the last search. It comes first unless it is avoided, until the round trips have followed. */
+    /** Runs from a late reply until it has a result, for at most {@link Timing#REPLY_TIMEOUT_MILLIS}. */
+    @Nullable
+    RouteComparison comparison;
+
+    private int comparisonStartMillis;
+
+    /** The result of the last search or comparison. It comes first unless it is avoided, until the round trips have followed. */
     private @Nullable Route detour;
 
     private int detourStartMillis;
@@ -101,6 +112,7 @@ final class Destination {
     Destination(Peer peer, int firstTargetSlot, int probeMillis) {
         this.peer = peer;
         this.probeMillis = probeMillis;
+        comparisonStartMillis = probeMillis - REPLY_TIMEOUT_MILLIS;
         hostIndex = peer.hostIndex;
         targetSlot = firstTargetSlot;
     }
@@ -161,12 +173,65 @@ final class Destination {
                 && (detour.localRelay() == avoidedLocalRelay || avoidedLocalRelay < 0);
     }
 
-    /** Returns whether the search has now found a detour. */
+    /**
+     * Returns a new comparison of the connected routes, or null if the last is too recent, or the questions have no
+     * alternative. An avoided route is left out, since the reply to its probe would end the avoidance.
+     */
+    @Nullable
+    RouteComparison startComparison(RelayLinks links, int nowMillis) {
+        int intervalMillis =
+                lateness.isPersistent(nowMillis) ? LATE_COMPARISON_INTERVAL_MILLIS : Timing.MAX_ROUND_TRIP_MILLIS;
+        if (Integer.compareUnsigned(nowMillis - comparisonStartMillis, intervalMillis) < 0) {
+            return null;
+        }
+        comparisonStartMillis = nowMillis;
+        RouteComparison started = new RouteComparison(new Route(localRelay, remoteRelay));
+        for (int position = 0; position < links.getRelayCount(); position++) {
+            RelayLinks.RelayLink link = links.findReadyLink(position);
+            for (int relayIndex : peer.route.relayIndexes()) {
+                if (link != null && (link.relayIndex != avoidedLocalRelay || relayIndex != avoidedRemoteRelay)) {
+                    started.probedRoutes.add(new Route(link.relayIndex, relayIndex));
+                }
+            }
+        }
+        comparison = started.probedRoutes.size() > 1 ? started : null;
+        return comparison;
+    }
+
+    /** Passes the route of a reply to the search and the comparison, unless it answers an earlier probe than theirs. */
+    void recordReplyRoute(Route route, boolean isEmpty, int nowMillis) {
+        if (isEmpty && probes.recordEmptyReply(route, nowMillis)) {
+            return;
+        }
+        if (detourSearch != null && !detourSearch.recordReply(route)) {
+            detourSearch = null;
+        }
+        if (isEmpty && comparison != null) {
+            comparison.recordEmptyReply(route);
+        }
+    }
+
+    private @Nullable Route pollComparison(int elapsedMillis, int nowMillis) {
+        RouteComparison running = comparison;
+        if (running == null || nowMillis - comparisonStartMillis > REPLY_TIMEOUT_MILLIS) {
+            comparison = null;
+            return null;
+        }
+        if (!running.advanceTime(elapsedMillis)) {
+            return null;
+        }
+        comparison = null;
+        return running.findDetour(new Route(localRelay, remoteRelay));
+    }
+
+    /** Returns whether the search or the comparison has now found a detour. */
     boolean advanceSearch(int elapsedMillis, int nowMillis) {
         Route route = detourSearch == null ? null : detourSearch.pollDetour(elapsedMillis);
+        route = route == null ? pollComparison(elapsedMillis, nowMillis) : route;
         if (route == null) {
             return false;
         }
+        comparison = null;
         avoidRoute(-1, -1, nowMillis);
         detourSearch = null;
         detour = route;

@@ -8,7 +8,7 @@ import org.hopproof.relay.link.Timing;
  */
 final class Lateness {
     /** From this delay beyond the round trip on, the verifier's admission window falls to its minimum. */
-    private static final int LATE_DELAY_MILLIS = 85;
+    static final int LATE_DELAY_MILLIS = 85;
 
     /** The most timely replies that a host needs to count as timely again. */
     private static final int MAX_EXCESS_COUNT = 16;

@@ -26,7 +26,8 @@ import org.jspecify.annotations.Nullable;
  * retransmission timer, which restarts whenever its oldest question is answered: a host that is merely behind causes no
  * repeats. When the timer expires, a message bounces or a link closes, the questions concerned go out again on a route
  * that shares no relay with the first. If the host is silent they go to the prover's standby as well, and the first
- * reply wins. A DetourSearch then also probes the remaining routes.
+ * reply wins. A DetourSearch then also probes the remaining routes. If the replies are only late, a RouteComparison
+ * probes all of them.
  */
 /** The {@link QuestionSender} of one event loop. Confined to it. */
 final class RelayedSender implements QuestionSender {
@@ -65,6 +66,9 @@ final class RelayedSender implements QuestionSender {
 
     /** The hosts of those attempts. */
     private int lateHostCount;
+
+    /** Allows one comparison between two timers, since a stall of this loop makes the replies of all hosts late. */
+    private boolean hasStartedComparison;
 
     RelayedSender(EndpointLoop loop, PeerTable peers) {
         this.loop = loop;
@@ -247,9 +251,34 @@ final class RelayedSender implements QuestionSender {
                 if (link != null
                         && !search.overdueRoute.hasRelays(link.relayIndex, remoteRelay)
                         && (link.relayIndex != destination.localRelay || remoteRelay != destination.remoteRelay)) {
-                    search.probedRoutes.add(new Route(link.relayIndex, remoteRelay));
+                    Route route = new Route(link.relayIndex, remoteRelay);
+                    search.probedRoutes.add(route);
+                    destination.probes.addProbe(route, loop.getPassMillis());
                     sendContent(destination, session, link, remoteRelay, 0);
                 }
+            }
+        }
+    }
+
+    /** Follows a late reply. A host that has no further question gets no probes. */
+    private void compareRoutes(Destination destination, int nowMillis) {
+        Session session = destination.peer.findOutbound();
+        if (session == null || hasStartedComparison || destination.attempts.getSize() == 0) {
+            return;
+        }
+        RouteComparison comparison = destination.startComparison(loop.links, nowMillis);
+        if (comparison == null) {
+            return;
+        }
+        hasStartedComparison = true;
+        int targetSlot = destination.targetSlot;
+        for (Route route : comparison.probedRoutes) {
+            RelayLinks.RelayLink link = loop.links.findLinkTo(route.localRelay());
+            if (link != null) {
+                // One event loop of the host answers all probes, so that a busy one delays them equally.
+                destination.targetSlot = targetSlot;
+                destination.probes.addProbe(route, nowMillis);
+                sendContent(destination, session, link, route.remoteRelay(), 0);
             }
         }
     }
@@ -351,16 +380,18 @@ final class RelayedSender implements QuestionSender {
         Destination destination = getDestination(peer);
         peer.recordReply(content[Messages.IS_WARMING_UP] != 0);
         destination.recordReply();
-        if (destination.detourSearch != null
-                && !destination.detourSearch.recordReply(
-                        new Route(header.getInt(Frames.TARGET_RELAY), header.getInt(Frames.SOURCE_RELAY)))) {
-            destination.detourSearch = null;
+        boolean isEmpty = length < Messages.REPLY_HEADER_LENGTH + replyLength;
+        if (isEmpty || destination.detourSearch != null) {
+            destination.recordReplyRoute(
+                    new Route(header.getInt(Frames.TARGET_RELAY), header.getInt(Frames.SOURCE_RELAY)),
+                    isEmpty,
+                    nowMillis);
         }
         if (Messages.hasTime(length - Messages.REPLY_HEADER_LENGTH, replyLength)) {
             peer.clock.recordTime(Messages.readTime(content, length), nowMillis);
         }
         // A reply that its repetition on another route has overtaken speaks against its own route.
-        if (length < Messages.REPLY_HEADER_LENGTH + replyLength
+        if (isEmpty
                 || destination.attempts.findHandle((int) INT.get(content, Messages.REPLY_HEADER_LENGTH))
                         != AttemptRing.ABSENT) {
             destination.confirmRoute(header.getInt(Frames.TARGET_RELAY), header.getInt(Frames.SOURCE_RELAY));
@@ -368,15 +399,19 @@ final class RelayedSender implements QuestionSender {
                     header.getInt(Frames.SOURCE_RELAY), content[Messages.ACCESS_MILLIS] & 0xFF, nowMillis);
         }
         int count = 0;
+        int delayMillis = 0;
         for (int offset = Messages.REPLY_HEADER_LENGTH; offset + replyLength <= length; offset += replyLength) {
             int id = (int) INT.get(content, offset);
             int handle = destination.attempts.findHandle(id);
             if (handle != AttemptRing.ABSENT) {
                 if (count++ == 0) {
-                    recordDelay(destination, id, nowMillis);
+                    delayMillis = recordDelay(destination, id, nowMillis);
                 }
                 receiveReply(destination, id, handle, content, offset, replyLength);
             }
+        }
+        if (delayMillis >= Lateness.LATE_DELAY_MILLIS) {
+            compareRoutes(destination, nowMillis);
         }
         return count;
     }
@@ -413,7 +448,8 @@ final class RelayedSender implements QuestionSender {
         };
     }
 
-    private void recordDelay(Destination destination, int id, int nowMillis) {
+    /** Returns the time that attempt {@code id} took beyond the round trip. */
+    private int recordDelay(Destination destination, int id, int nowMillis) {
         Peer peer = destination.peer;
         int elapsedMillis = nowMillis - destination.attempts.getStartMillis(id);
         int roundTripMillis = peer.getRoundTripMillis();
@@ -424,6 +460,7 @@ final class RelayedSender implements QuestionSender {
             peer.getRelayRoundTrip().requestSample();
         }
         addDelaySample(destination, delayMillis, nowMillis);
+        return delayMillis;
     }
 
     void addDelaySample(Destination destination, int delayMillis, int nowMillis) {
@@ -521,6 +558,7 @@ final class RelayedSender implements QuestionSender {
 
     /** Returns whether questions are still outstanding. */
     boolean checkTimeouts(int elapsedMillis, int nowMillis) {
+        hasStartedComparison = false;
         for (int index = 0; index < active.size(); index++) {
             checkTimeouts(active.get(index), elapsedMillis, nowMillis);
         }
@@ -553,6 +591,7 @@ final class RelayedSender implements QuestionSender {
         }
         if (attempts.getSize() == 0) {
             destination.detourSearch = null;
+            destination.comparison = null;
             return;
         }
         if (destination.advanceSearch(elapsedMillis, nowMillis)) {

@@ -18,11 +18,11 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.BiFunction;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
-import org.hopproof.net.KnownIssue;
 import org.hopproof.net.Polling;
 import org.hopproof.relay.link.Frames;
 import org.hopproof.relay.link.RoundTripEstimator;
 import org.hopproof.relay.link.Timing;
+import org.hopproof.transport.DetourSearch.Route;
 import org.hopproof.transport.TransportFixture.TestHost;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -285,7 +285,6 @@ class SlowRelayTest {
 
     /** As above, but the delay of the other routes grows in steps that are too short to count as silence. */
     @Test
-    @KnownIssue
     void questionsFindTheOnlyFastRouteWhileLateRepliesKeepArriving() throws Exception {
         ScheduledExecutorService delayer = Executors.newSingleThreadScheduledExecutor();
         try (TransportFixture fixture = new TransportFixture(4)) {
@@ -293,20 +292,25 @@ class SlowRelayTest {
             fixture.startHost(PROVER, 2, 3);
             querier.warmUp(PROVER);
             AtomicInteger delayMillis = new AtomicInteger();
-            AtomicBoolean isLastReplyFast = new AtomicBoolean();
+            AtomicInteger consecutiveFastCount = new AtomicInteger();
             querier.filter = (relay, frame) -> {
                 if (frame[Frames.TYPE] != Frames.REPLIES) {
                     return List.of(frame);
                 }
-                isLastReplyFast.set(relay == 1 && ByteBuffer.wrap(frame).getInt(Frames.SOURCE_RELAY) == 2);
+                boolean isFast = relay == 1 && ByteBuffer.wrap(frame).getInt(Frames.SOURCE_RELAY) == 2;
+                consecutiveFastCount.updateAndGet(count -> isFast ? count + 1 : 0);
                 delayer.schedule(
                         () -> querier.injectFrames(relay, List.of(frame)),
-                        isLastReplyFast.get() ? 0 : delayMillis.get(),
+                        isFast ? 0 : delayMillis.get(),
                         TimeUnit.MILLISECONDS);
                 return List.of();
             };
 
-            for (int step = 0; step < 2 * DELAY_MILLIS; step++) {
+            // The filter delays no relay's probe, so the round trips never show the fast route.
+            for (int step = 0; step < 2 * DELAY_MILLIS || consecutiveFastCount.get() < 10; step++) {
+                assertThat(step)
+                        .as("questions before 10 consecutive fast replies")
+                        .isLessThan(12_000);
                 delayMillis.set(Math.min(step, DELAY_MILLIS));
                 querier.sendQuestions(1, PROVER, step);
                 LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(Timing.TIMER_MILLIS));
@@ -315,10 +319,49 @@ class SlowRelayTest {
             querier.filter = (relay, frame) -> List.of(frame);
             querier.eventLoop.submit(delayer::shutdown).sync();
             delayer.awaitTermination(60, TimeUnit.SECONDS);
-            assertThat(isLastReplyFast).isTrue();
         } finally {
             delayer.shutdownNow();
         }
+    }
+
+    /** A busy host delays the probes of all routes equally. */
+    @ParameterizedTest
+    @CsvSource({"0, false", "30, false", "35, true"})
+    void comparisonFindsADetourOnlyIfTheQuestionsRouteLagsByARetry(int lagMillis, boolean isDetourExpected) {
+        Route currentRoute = new Route(0, 2);
+        Route otherRoute = new Route(1, 2);
+        RouteComparison comparison = new RouteComparison(currentRoute);
+        comparison.probedRoutes.addAll(List.of(currentRoute, otherRoute));
+        comparison.recordEmptyReply(new Route(0, 7));
+        assertThat(comparison.advanceTime(DELAY_MILLIS)).isFalse();
+
+        comparison.recordEmptyReply(otherRoute);
+        int elapsedMillis = 0;
+        do {
+            if (elapsedMillis == lagMillis) {
+                comparison.recordEmptyReply(currentRoute);
+            }
+            elapsedMillis += Timing.TIMER_MILLIS;
+        } while (!comparison.advanceTime(Timing.TIMER_MILLIS));
+
+        assertThat(comparison.findDetour(currentRoute)).isEqualTo(isDetourExpected ? otherRoute : null);
+        assertThat(comparison.findDetour(new Route(1, 3))).isEqualTo(isDetourExpected ? otherRoute : null);
+        assertThat(comparison.findDetour(otherRoute)).isNull();
+    }
+
+    @Test
+    void replyToAnEarlierProbeDoesNotCountForTheLatestOne() {
+        Route route = new Route(0, 2);
+        OutstandingProbes probes = new OutstandingProbes();
+        probes.addProbe(route, 0);
+        probes.addProbe(new Route(1, 2), 0);
+        probes.addProbe(route, 500);
+
+        assertThat(probes.recordEmptyReply(route, 540)).isTrue();
+        assertThat(probes.recordEmptyReply(route, 1_040)).isFalse();
+
+        probes.addProbe(new Route(1, 2), 1_100);
+        assertThat(probes.recordEmptyReply(new Route(1, 2), 1_160)).isFalse();
     }
 
     private static void delayRelay(
