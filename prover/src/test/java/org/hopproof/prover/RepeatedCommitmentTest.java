@@ -6,11 +6,14 @@ import static org.hopproof.prover.ProverFixture.NONE;
 import static org.hopproof.prover.ProverFixture.asns;
 
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.hopproof.core.policy.Policy;
 import org.hopproof.log.directory.Commands;
 import org.hopproof.log.directory.Directory;
+import org.hopproof.net.FileTrees;
+import org.hopproof.net.KnownIssue;
 import org.hopproof.prover.ProverFixture.TestHost;
 import org.hopproof.prover.ProverStatus.State;
 import org.hopproof.prover.store.SecretsRequest;
@@ -98,6 +101,34 @@ class RepeatedCommitmentTest extends StandbyTestBase {
 
         assertThat(findDecidingPolicy(first).providers()).containsExactly(3);
         assertThat(findDecidingPolicy(first).customers()).containsExactly(7, 8);
+    }
+
+    @Test
+    @KnownIssue // The log reaches the fence of the voided change again.
+    void oldDiskDoesNotAppendAChangeThatARecoveryHasVoided() throws IOException {
+        waitUntilReplicated();
+        Directory recovered = fixture.log.getDirectory();
+        second.stop();
+        first.stop();
+        int fence = getLoggedFence() + FenceRaiser.MAX_INCREMENT;
+        first.start();
+        waitUntil(() -> getLoggedFence() >= fence);
+        first.appender = commands -> new CompletableFuture<>();
+        first.getProver(1).setPolicy(LOST_POLICY);
+        waitUntil(() -> hasPendingChange(first));
+        first.stop();
+        first.appender = fixture.log::append;
+        forceRecovery(recovered);
+        Path oldDisk = copyDisk(first);
+        waitUntil(() -> getLoggedFence() >= fence);
+        addCustomer(first, 8).join();
+        first.stop();
+        FileTrees.delete(first.dataDirectory);
+        FileTrees.copySecret(oldDisk, first.dataDirectory);
+        first.start();
+        waitUntil(() -> !hasPendingChange(first));
+
+        assertThat(fixture.getLoggedEpoch(1)).isEqualTo(1);
     }
 
     private void restartAfterRecovery(Directory recovered) throws IOException {
