@@ -104,11 +104,15 @@ the [manual](../docs/README.md) describes the present.
 
 - [acknowledged-epoch-not-repeated](bug-acknowledged-epoch-not-repeated.md): A host that was killed just after acknowledging an epoch did not repeat it after a forced recovery.
 - [admission-file-has-retired-keys](bug-admission-file-has-retired-keys.md): `admission.json` kept the retired keys after `rotate keys`, and the documented remedy admitted them again.
+- [aggregate-covers-link-local-route](bug-aggregate-covers-link-local-route.md): An `as-set` aggregate without its route map was withdrawn or rejected if it covered a route with the next hop `::` (partly open).
+- [aggregate-discloses-tokens](bug-aggregate-discloses-tokens.md): An FRR `as-set` aggregate disclosed the link tokens of every route inside it.
+- [aggregate-exceeds-update](bug-aggregate-exceeds-update.md): An FRR `as-set` aggregate over 180 neighbors' routes no longer fit into an UPDATE.
+- [aggregate-exemption](bug-aggregate-exemption.md): One leak briefly withdrew an `as-set` aggregate whose own map replaces only its large communities.
 - [aggregate-map-added-later](bug-aggregate-map-added-later.md): An `as-set` aggregate keeps its leaks if it gets a map that replaces its communities during a session.
 - [aggregate-map-called-last](bug-aggregate-map-called-last.md): Following the advice to call `HOPPROOF-AGGREGATE` last could let one leak withdraw the aggregate.
 - [aggregate-with-cleared-communities](bug-aggregate-with-cleared-communities.md): An `as-set` aggregate whose own map has `set community none` keeps its leaks.
 - [aggregate-with-foreign-aggregator](bug-aggregate-with-foreign-aggregator.md): Other routers rejected an aggregate with `HOPPROOF-AGGREGATE` whose AGGREGATOR had another ASN.
-- [aggregate-with-own-map](bug-aggregate-with-own-map.md): Leaks stayed in use inside an `as-set` aggregate that no rejection could withdraw.
+- [aggregate-with-own-map](bug-aggregate-with-own-map.md): Leaks stay in use inside an `as-set` aggregate that lacks `HOPPROOF-AGGREGATE`, even if no rejection could withdraw it (open).
 - [alerts-miss-conditions](bug-alerts-miss-conditions.md): Two alerts could not fire on their conditions.
 - [answer-token-outlives-key](bug-answer-token-outlives-key.md): An old link token kept proving a peering after its overlap, through an answer token.
 - [as-set-aggregate](bug-as-set-aggregate.md): In FRR, rejecting a more specific prefix withdrew the router's whole `as-set` aggregate (partly open).
@@ -149,13 +153,16 @@ the [manual](../docs/README.md) describes the present.
 - [client-close-race](bug-client-close-race.md): A `VerifyClient` future never completed if another thread closed the client.
 - [client-cross-close](bug-client-cross-close.md): Two `VerifyClient`s whose callbacks closed each other deadlocked.
 - [client-denied-session](bug-client-denied-session.md): `VerifyClient` kept a denied session, and refused the valid credential.
+- [client-limit-before-handshake](bug-client-limit-before-handshake.md): The Java client ignored its limit of 64 MiB unsent until the TLS handshake had ended.
 - [client-rejects-new-fields](bug-client-rejects-new-fields.md): The command line failed against a node of a later version.
+- [client-stays-on-forked-replica](bug-client-stays-on-forked-replica.md): A host stayed on a replica that led alone from an old image, although the majority had the log.
 - [clock-postpones-refresh](bug-clock-postpones-refresh.md): A commit under a clock that was far ahead postponed the sealing of new customers.
 - [concurrent-edits-fail-more-often](bug-concurrent-edits-fail-more-often.md): Most of a burst of policy edits at three hosts failed.
 - [concurrent-first-changes](bug-concurrent-first-changes.md): Of two concurrent first changes of a policy, the second erased the list that it omitted.
 - [confederation-alternative](bug-confederation-alternative.md): In a confederation, another member's route was returned as the router's own eBGP route.
 - [confederation-loop](bug-confederation-loop.md): In a confederation, two routers forwarded a prefix with a leak to each other.
 - [confederation-rejection-gap](bug-confederation-rejection-gap.md): In a confederation, a rejection did not wait for the valid route of another member's router.
+- [connect-error-cause](bug-connect-error-cause.md): A missing route to the node was reported as `ClosedChannelException`.
 - [crash-during-exclusion-stops-third-host](bug-crash-during-exclusion-stops-third-host.md): A committer that died while it excluded one standby stopped the other too.
 - [crlf-lookahead](bug-crlf-lookahead.md): A truncated JSON line with CRLF aborted a whole batch, and a valid CRLF file could fail.
 - [customers-ordered-by-clock](bug-customers-ordered-by-clock.md): An earlier list of customers from a host whose clock was ahead replaced a later one.
@@ -171,9 +178,12 @@ the [manual](../docs/README.md) describes the present.
 - [descriptor-exhaustion](bug-descriptor-exhaustion.md): A few seconds without file descriptors stopped log syncs and replication until a restart.
 - [disk-before-upgrade-ignores-exclusions](bug-disk-before-upgrade-ignores-exclusions.md): A committer on a disk from before its upgrade ignored the exclusions since, and stopped the standby that had a later change.
 - [distant-backup-relay-retried](bug-distant-backup-relay-retried.md): About 1% of the live questions timed out, without any fault, if a prover's second relay was more distant than its first.
+- [dns-time-as-relay-distance](bug-dns-time-as-relay-distance.md): With slow DNS, a host chose its relays at random, failed ones included.
+- [dns-timeouts-block-connections](bug-dns-timeouts-block-connections.md): DNS timeouts of a few relays kept a process from opening any connection.
+- [dual-stack-name](bug-dual-stack-name.md): An IPv6-only machine could not connect to a name that also has an IPv4 address.
 - [earlier-mode-wins](bug-earlier-mode-wins.md): An earlier `enforce` on another host overrode a later acknowledged `report-only`.
 - [early-mode-hides-failed-fetch](bug-early-mode-hides-failed-fetch.md): An `enforcement mode` during a `move` hid the failure of the final fetch, so a later mode of a standby of 0.3.0 was silently lost.
-- [early-replacement-stays-ledger-lost](bug-early-replacement-stays-ledger-lost.md): A replacement standby beside a host of 0.3.0 stays `ledger_lost` if it joins before the removal.
+- [early-replacement-stays-ledger-lost](bug-early-replacement-stays-ledger-lost.md): A replacement standby beside a host of 0.3.0 stayed `ledger_lost` if it joined before the removal.
 - [early-replica-list](bug-early-replica-list.md): Hosts and the operator abandoned the running voters as soon as a new replica list was published.
 - [early-verdict-expiry](bug-early-verdict-expiry.md): Beside a large table, a proven leak whose refresh failed was dropped after 2 s in place of 23 s.
 - [eased-tests](bug-eased-tests.md): Several tests had been eased when the code that they cover was rewritten.
@@ -188,7 +198,7 @@ the [manual](../docs/README.md) describes the present.
 - [epoch-prolongs-own-change](bug-epoch-prolongs-own-change.md): A verdict that the verifier's own change had outdated could stand for another network's 23 s.
 - [even-voter-quorum](bug-even-voter-quorum.md): Four voters committed on two, so growing from three replicas to five could lose an acknowledged commitment.
 - [evidence-misses-prepended-path](bug-evidence-misses-prepended-path.md): A request for a listed leak's evidence missed its link tokens if the path had prepends.
-- [evidence-waits-for-hung-disk](bug-evidence-waits-for-hung-disk.md): With a hung disk, each `verify?evidence=true` without communities takes 2 s.
+- [evidence-waits-for-hung-disk](bug-evidence-waits-for-hung-disk.md): With a hung disk, each `verify?evidence=true` without communities took 2 s.
 - [exemption-test-deadline](bug-exemption-test-deadline.md): A test had to observe every router within an exemption of 20 s.
 - [failed-change-returns-after-rejoin](bug-failed-change-returns-after-rejoin.md): A failed change replaced a later acknowledged policy when the committer rejoined from an empty disk.
 - [failed-customer-change-returns](bug-failed-customer-change-returns.md): A failed change of customers could apply after a later acknowledged change.
@@ -216,6 +226,7 @@ the [manual](../docs/README.md) describes the present.
 - [host-key-rotation-drops-changes](bug-host-key-rotation-drops-changes.md): Rotating one host's key dropped the changes that its partner had acknowledged meanwhile.
 - [incident-save-limit](bug-incident-save-limit.md): At most 500 incidents a second were saved, so a crash lost incidents that had been listed.
 - [inherited-prefix](bug-inherited-prefix.md): A route in the output of Junos or BIRD could be reported under the previous route's prefix.
+- [init-advises-deleting-node](bug-init-advises-deleting-node.md): `init` advised deleting a complete node whose data was in another directory.
 - [internal-alias-ignored](bug-internal-alias-ignored.md): In FRR a leak removed a valid IPv4 route from an IPv6 iBGP session, despite its alias.
 - [internal-alias-reflected](bug-internal-alias-reflected.md): FRR 8 reflects the next hop alias of an iBGP session, so its other clients lose the valid route of a prefix with a leak (open).
 - [interrupted-replacement](bug-interrupted-replacement.md): A replacement never completed if the leader changed while only the new replica had the entry that adds it.
@@ -230,6 +241,7 @@ the [manual](../docs/README.md) describes the present.
 - [late-host-revives-lost-commitment](bug-late-host-revives-lost-commitment.md): After a forced recovery, a host that returned late applied half of a lost change, or replaced a later one.
 - [late-hosts-share-limit-unfairly](bug-late-hosts-share-limit-unfairly.md): One late host could take the whole limit of late hosts, and refused questions never reached its standby.
 - [late-miss-uses-up-retry](bug-late-miss-uses-up-retry.md): A watched route never got a live answer if its lookups took over 925 ms to miss.
+- [late-own-change-exceeds-30-seconds](bug-late-own-change-exceeds-30-seconds.md): On a standby that learned a change of customers late, outdated verdicts of a large table outlasted the 30 s.
 - [late-prover-delays-retries](bug-late-prover-delays-retries.md): A late prover postponed the retries and the failover of every other prover.
 - [late-prover-hides-leak](bug-late-prover-hides-leak.md): A late prover on a path kept the verifier from asking the healthy networks that prove its leak.
 - [late-prover-narrows-admission](bug-late-prover-narrows-admission.md): One late prover could narrow the admission window for all provers of an event loop.
@@ -244,10 +256,11 @@ the [manual](../docs/README.md) describes the present.
 - [log-sync-gap](bug-log-sync-gap.md): On 2 cores a node once had no log sync for 30 s, and the cause is unknown.
 - [longer-route-holds-window](bug-longer-route-holds-window.md): A round trip that grew by 35 to 60 ms held lookups at a quarter of their rate until the load paused.
 - [lookup-blocks-api](bug-lookup-blocks-api.md): Four bad look-ups with the router credential blocked the operator's API for minutes.
+- [lookup-hits-spend-claim-rounds](bug-lookup-hits-spend-claim-rounds.md): A route over a peering was `unknown (timeout)` at once, despite its tokens, if other routes' lookups of that link hit meanwhile.
 - [lossy-datagram-path](bug-lossy-datagram-path.md): A UDP path between relays stayed in use however many datagrams it lost.
 - [lost-fence-outranks-later-customers](bug-lost-fence-outranks-later-customers.md): After a forced recovery, an earlier list of customers or a lost policy replaced a later acknowledged change.
 - [lost-listing](bug-lost-listing.md): After a forced recovery that lost a listing, no member could change its policy.
-- [lost-replica-revision-outranks-later-customers](bug-lost-replica-revision-outranks-later-customers.md): If a forced recovery also loses a `log replace`, earlier customers can replace those of a later `policy set`.
+- [lost-replica-revision-outranks-later-customers](bug-lost-replica-revision-outranks-later-customers.md): If a forced recovery also lost a `log replace`, earlier customers could replace those of a later `policy set`.
 - [mass-expiry-before-23-seconds](bug-mass-expiry-before-23-seconds.md): When the refresh of many paths failed at once, verdicts turned `unknown` before 23 s, or outlasted the 30 s.
 - [matching-med-aggregate](bug-matching-med-aggregate.md): In FRR one rejection withdrew an aggregate with `matching-MED-only`.
 - [missed-replacement](bug-missed-replacement.md): A replica that was down during `log replace` denied the new replicas.
@@ -256,6 +269,7 @@ the [manual](../docs/README.md) describes the present.
 - [move-after-revocation-trusts-backup](bug-move-after-revocation-trusts-backup.md): After a revocation, a `move` with an old backup refilled the budget and brought back outdated enforcement settings.
 - [move-drops-old-standby-settings](bug-move-drops-old-standby-settings.md): A `move` silently dropped the enforcement settings that a standby of 0.3.0 had acknowledged.
 - [move-evicts-current-hosts](bug-move-evicts-current-hosts.md): `move` from an outdated backup stopped the only hosts that had the commitment.
+- [move-ignores-unreachable-old-standby](bug-move-ignores-unreachable-old-standby.md): A `move` silently dropped the enforcement mode of a standby of 0.3.0 that it could not reach.
 - [move-outdates-backup](bug-move-outdates-backup.md): A `move` of a network with standbys outdated the backup that it was made from.
 - [move-refills-budget](bug-move-refills-budget.md): After a `move`, an old backup refilled the privacy budget.
 - [move-rejects-old-standby](bug-move-rejects-old-standby.md): Beside a standby of 0.3.0, a `move` stayed `catching_up` if another standby had been removed.
@@ -266,15 +280,18 @@ the [manual](../docs/README.md) describes the present.
 - [network-move-revives-enforcement](bug-network-move-revives-enforcement.md): Moving one network to a running member's host with an old backup turned `report-only` back into `enforce`.
 - [network-move-stops-enforcement](bug-network-move-stops-enforcement.md): Moving one network to a new host with a current backup turned its enforcement off.
 - [network-move-trusts-excluded-backup](bug-network-move-trusts-excluded-backup.md): `move --as` from an excluded standby's backup stopped the committer, and dropped its changes of customers.
+- [network-move-waits-after-two-starts](bug-network-move-waits-after-two-starts.md): `move --as` from a current backup stayed `catching_up` if the committer had started twice since.
 - [new-standby-outside-set](bug-new-standby-outside-set.md): A standby that joined while the committer was down could not go on alone.
 - [newer-backup-cancels-move](bug-newer-backup-cancels-move.md): The newer backup for a `commitment_lost` move cancelled the move.
 - [newer-network-backup-drops-limits](bug-newer-network-backup-drops-limits.md): A second `restore --replace` on a shared host gave another result than a first restore.
 - [no-start-on-full-disk](bug-no-start-on-full-disk.md): A node that worked on a full disk could not restart on it.
+- [old-disk-appends-voided-change](bug-old-disk-appends-voided-change.md): After a forced recovery, a committer on an old disk can append a change that the recovery has voided.
 - [old-disk-drops-customers](bug-old-disk-drops-customers.md): An old disk or backup of a network's only host drops changes of customers, unnoticed.
 - [old-disk-ends-exclusion](bug-old-disk-ends-exclusion.md): A committer on an old or empty disk readmitted its excluded standby, and both served replaced customers.
 - [old-disk-enforces](bug-old-disk-enforces.md): An old disk turned report-only back into enforce, unnoticed.
 - [old-disk-repeats-rotate-all](bug-old-disk-repeats-rotate-all.md): An old disk ran a queued `rotate all` again, which revived a replaced credential.
 - [old-disk-single-voter](bug-old-disk-single-voter.md): An old disk from a time with one voter made a second leader.
+- [old-disk-trusts-excluded-standby](bug-old-disk-trusts-excluded-standby.md): A committer on an old disk or backup could take an excluded standby for current, and lose acknowledged changes of customers.
 - [old-disk-undoes-reset](bug-old-disk-undoes-reset.md): An old disk undid a budget reset for a querier, despite a current copy of the ledger.
 - [old-standby-confirms-excluded-host](bug-old-standby-confirms-excluded-host.md): A standby of 0.3.0 kept an excluded, upgraded standby deciding routes from replaced customers.
 - [one-querier-closes-shared-budget](bug-one-querier-closes-shared-budget.md): With a standby, one querier within its own limit exhausted the budget for all others.
@@ -300,6 +317,7 @@ the [manual](../docs/README.md) describes the present.
 - [paging-moved-routes](bug-paging-moved-routes.md): Paging skipped leaking routes that moved to another incident between two pages.
 - [partial-listing](bug-partial-listing.md): `list-asns` past the limit failed, but had permanently listed a part of its ASNs.
 - [pasted-rejection](bug-pasted-rejection.md): BIRD's listing of a rejected prefix was refused as holding two routes.
+- [pending-repetition-shows-half-change](bug-pending-repetition-shows-half-change.md): While a lost epoch was being repeated, hosts used its customers with the earlier providers.
 - [poisoned-path-exemption](bug-poisoned-path-exemption.md): `enforcement exempt --leaker` did not match the network that an incident names for a poisoned path.
 - [policy-set-commits-lost-policy](bug-policy-set-commits-lost-policy.md): `policy set` at a standby with a lost epoch first committed the lost policy.
 - [pre-vote-deadlock](bug-pre-vote-deadlock.md): Two healthy replicas of three never elected a leader if one had the higher term and the other the longer log.
@@ -323,7 +341,7 @@ the [manual](../docs/README.md) describes the present.
 - [recovery-splits-change](bug-recovery-splits-change.md): A forced recovery undid the providers of an acknowledged change, and kept its customers.
 - [recovery-stops-intact-network](bug-recovery-stops-intact-network.md): A forced recovery that lost two epochs, or a key rotation, stopped a network whose disk was intact.
 - [recovery-undoes-first-sealing-change](bug-recovery-undoes-first-sealing-change.md): A forced recovery undid `sealing disable` of a network that had never changed the policy of `init --policy`.
-- [refused-expiring-bundle-not-fetched](bug-refused-expiring-bundle-not-fetched.md): A relay does not fetch the previous tokens' answers that it once refused, though it has spare memory again.
+- [refused-expiring-bundle-not-fetched](bug-refused-expiring-bundle-not-fetched.md): A relay did not fetch the previous tokens' answers that it had once refused, though it had spare memory again.
 - [refused-route-never-verified](bug-refused-route-never-verified.md): A router's route that was refused at the limit of watched routes was never verified again (partly open).
 - [refused-routes-close-session](bug-refused-routes-close-session.md): Past the limit of watched routes, a BMP session was closed again and again.
 - [rejection-announced](bug-rejection-announced.md): FRR announced a rejection inside an `as-set` aggregate as the network's own route.
@@ -344,9 +362,10 @@ the [manual](../docs/README.md) describes the present.
 - [replacement-standby-stays-lost](bug-replacement-standby-stays-lost.md): A standby that replaced a failed host stayed `ledger_lost` after that host was removed.
 - [replay-blocks-leader](bug-replay-blocks-leader.md): After a restart of all replicas, a large replay blocked the new leader until it was replaced.
 - [replica-hung-disk](bug-replica-hung-disk.md): One replica's hung disk blocked `log status` without end, and appends for 10 to 20 s.
-- [replica-revision-outranks-older-host](bug-replica-revision-outranks-older-host.md): After a `log replace` or a forced recovery, earlier customers can replace those of a later change at a host of 0.3.0.
+- [replica-revision-outranks-older-host](bug-replica-revision-outranks-older-host.md): After a `log replace` or a forced recovery, earlier customers could replace those of a later change at a host of 0.3.0.
 - [reset-repeats-with-clock-skew](bug-reset-repeats-with-clock-skew.md): After a reset on a host whose clock was ahead, each lost disk refilled the budget.
 - [restore-advises-needless-move](bug-restore-advises-needless-move.md): `restore` advised `move --as` on one of the network's own hosts, which would stop the others.
+- [restore-beside-waiting-rejoin](bug-restore-beside-waiting-rejoin.md): `restore` succeeded beside a node that waited in a rejoin, which later exited.
 - [restore-drops-comments](bug-restore-drops-comments.md): `restore --replace` deleted the comments of a `node.toml` whose `[budget]` it tightened.
 - [restore-drops-configured-limits](bug-restore-drops-configured-limits.md): `restore --replace` beside an outdated `node.toml` dropped the backup's privacy limits.
 - [restore-drops-later-epoch](bug-restore-drops-later-epoch.md): `restore --replace` ended in `commitment_lost` if the node had committed by itself and then changed a customer after the backup.
@@ -358,6 +377,7 @@ the [manual](../docs/README.md) describes the present.
 - [restore-omits-admission-request](bug-restore-omits-admission-request.md): A revoked network that was restored on an empty machine had no `admission.json`.
 - [restored-backup-stops-current-host](bug-restored-backup-stops-current-host.md): A restored host trusted an outdated backup in a partition, and stopped the host that had the later change.
 - [restored-committer-stays-behind](bug-restored-committer-stays-behind.md): A current backup of a network with standbys restored to `catching_up`.
+- [retry-charges-both-hosts](bug-retry-charges-both-hosts.md): A question that was repeated at the standby cost a charge at each host.
 - [returning-host-refuses-new-partner](bug-returning-host-refuses-new-partner.md): A returning host never caught up from a host that was added in its absence.
 - [returning-network-enforces](bug-returning-network-enforces.md): `move --as` back to a former host turned report-only into enforce, unnoticed.
 - [revoked-tokens-open-bundle](bug-revoked-tokens-open-bundle.md): Revoked tokens still opened sealed answers if the rotating host lacked the current commitment.
@@ -371,6 +391,7 @@ the [manual](../docs/README.md) describes the present.
 - [search-passes-snapshot](bug-search-passes-snapshot.md): An upgraded leader never caught up a lagging follower of 0.3.0.
 - [second-key-rotation-ignored](bug-second-key-rotation-ignored.md): `rotate keys` during an unfinished rotation reported new keys and kept the old ones.
 - [second-move-after-revocation](bug-second-move-after-revocation.md): After a revocation, a second `move` from an old backup refilled the budget and enforced outdated settings.
+- [second-recovery-repeats-voided-change](bug-second-recovery-repeats-voided-change.md): A second forced recovery committed the providers of a change that the first had voided.
 - [secrets-at-excluded-standby](bug-secrets-at-excluded-standby.md): In a partition, one change of secrets at the excluded standby stopped both hosts.
 - [serving-while-behind](bug-serving-while-behind.md): A host kept serving a network that was behind its other hosts, so that network's routers got `no_commitment` and did not fail over.
 - [settings-coerce-null-and-integers](bug-settings-coerce-null-and-integers.md): `disclosure_limit = "null"` loaded as no limit, and `open_peerings = 2` as true.
@@ -384,7 +405,7 @@ the [manual](../docs/README.md) describes the present.
 - [slow-link-hides-fast-route](bug-slow-link-hides-fast-route.md): Two slow links made every live question time out, although a route without delay existed.
 - [slow-relay-stays-in-use](bug-slow-relay-stays-in-use.md): One slow relay made every live question time out, without end, although the other relay was healthy.
 - [snapshot-offer-ignored](bug-snapshot-offer-ignored.md): A follower whose commit index was above the leader's snapshot could ignore the leader until the next snapshot.
-- [spent-budget-unreachable-after-restart](bug-spent-budget-unreachable-after-restart.md): After a restart, a wholly spent budget of three hosts gives `unreachable` in place of `budget_exceeded`.
+- [spent-budget-unreachable-after-restart](bug-spent-budget-unreachable-after-restart.md): After a restart, a wholly spent budget of three hosts gave `unreachable` in place of `budget_exceeded`.
 - [stale-alternative](bug-stale-alternative.md): In FRR a rejection beat a valid route with LLGR_STALE.
 - [stale-customers-on-standby](bug-stale-customers-on-standby.md): A standby that was cut off from its committer decided routes from replaced customers, without end.
 - [stale-leaker](bug-stale-leaker.md): A watched route that stayed a leak kept its former leaker, so an incident blamed a cleared network and an exemption covered another's leak.
@@ -393,7 +414,8 @@ the [manual](../docs/README.md) describes the present.
 - [stale-route-hides-ibgp-route](bug-stale-route-hides-ibgp-route.md): In BIRD a prefix with a leak stayed on a failed neighbor with long-lived graceful restart.
 - [stall-empties-leak-measurement](bug-stall-empties-leak-measurement.md): One stall made `bench collusion` report that no leak without tokens was proven.
 - [standby-commits-new-network](bug-standby-commits-new-network.md): A standby that started first became the committer of a new network, so a lab's roles depended on timing.
-- [standby-keeps-pending-commitment-after-recovery](bug-standby-keeps-pending-commitment-after-recovery.md): After a forced recovery, a standby can keep a commitment pending that the committer has dropped.
+- [standby-keeps-pending-commitment-after-recovery](bug-standby-keeps-pending-commitment-after-recovery.md): After a forced recovery, a standby could keep a commitment pending that the committer had dropped.
+- [standby-tests-race-the-log](bug-standby-tests-race-the-log.md): Two tests of standbys failed now and then, because they did not wait for an append.
 - [standby-waits-for-first-host](bug-standby-waits-for-first-host.md): After a second admission or a forced recovery, a current host waited for one that was gone.
 - [stop-logs-rejected-execution](bug-stop-logs-rejected-execution.md): A stop with a change in flight logged a `RejectedExecutionException` as an error.
 - [store-without-checksum](bug-store-without-checksum.md): One flipped bit in `node.db` replaced all link tokens while the node was `ready`.
