@@ -35,6 +35,8 @@ final class Account {
     /** For each token bucket, the time at which it is completely refilled. */
     final Int2LongMap refillEndMillis = new Int2LongOpenHashMap(0);
 
+    final RecentCharges recentCharges = new RecentCharges();
+
     private final Int2LongMap publicSinceMillis = new Int2LongOpenHashMap(0);
 
     /** The wall time of the last reset. */
@@ -60,10 +62,14 @@ final class Account {
                 share = entry.subject() == 0 ? share : Share.fromEntry(entry);
             }
             case CLEAR -> clearSpending();
-            case SHARE -> share = Share.fromEntry(entry);
+            case SHARE -> {
+                share = Share.fromEntry(entry);
+                recentCharges.clear();
+            }
             case LOST -> {
                 isLost = true;
                 lostMillis = entry.timeMillis();
+                recentCharges.clear();
             }
             case RESTORED -> {
                 resetMillis = entry.timeMillis();
@@ -74,7 +80,11 @@ final class Account {
                 guesses.put(entry.subject(), entry);
                 freeSubjects.add(entry.subject());
             }
-            case FREE_SUBJECT -> freeSubjects.add(entry.subject());
+            case FREE_SUBJECT -> {
+                freeSubjects.add(entry.subject());
+                // A lost account copies the entries of other hosts, whose marks are not its own.
+                recentCharges.applyMark(entry, isLost ? null : guesses.get(entry.subject()));
+            }
             case PUBLIC -> {
                 publicSinceMillis.put(entry.subject(), entry.timeMillis());
                 publicSubjects.add(entry.subject());
@@ -88,6 +98,7 @@ final class Account {
     private void clearSpending() {
         refillEndMillis.clear();
         guesses.clear();
+        recentCharges.clear();
         publicSinceMillis.clear();
         publicSubjects.setElements();
         disclosedSubjects.setElements();
@@ -98,6 +109,7 @@ final class Account {
     void removeExpired(long nowMillis) {
         refillEndMillis.values().removeIf((long endMillis) -> endMillis <= nowMillis);
         guesses.values().removeIf(guess -> nowMillis - guess.timeMillis() >= WINDOW_MILLIS);
+        recentCharges.removeRefilledCharges(nowMillis);
         if (publicSinceMillis.values().removeIf((long sinceMillis) -> nowMillis - sinceMillis >= WINDOW_MILLIS)) {
             publicSubjects.setElements(publicSinceMillis.keySet().toIntArray());
         }
@@ -112,6 +124,7 @@ final class Account {
         refillEndMillis.forEach(
                 (querier, endMillis) -> entries.add(new LedgerEntry(EntryType.BUCKET, asn, 0, querier, endMillis)));
         entries.addAll(guesses.values());
+        recentCharges.addSnapshotEntries(entries);
         Arrays.stream(freeSubjects.toArray())
                 .filter(subject -> !guesses.containsKey(subject))
                 .forEach(subject -> entries.add(new LedgerEntry(EntryType.FREE_SUBJECT, asn, subject, 0, 0)));

@@ -70,6 +70,9 @@ public final class BudgetGroup implements Closeable {
     private final Set<Integer> departedAsns = ConcurrentHashMap.newKeySet();
     private final AtomicLong snapshotDiscardCount = new AtomicLong();
 
+    /** Whether the ledger was opened with charges that the log's checkpoint does not cover yet. */
+    private volatile boolean hasPendingOpenedCharges;
+
     private long countersClearedMillis;
     private volatile long coarseWallMillis;
 
@@ -85,7 +88,11 @@ public final class BudgetGroup implements Closeable {
         this.loggedCheckpoint = loggedCheckpoint;
         openedCheckpoint = Math.max(content.checkpoint(), loggedCheckpoint);
         ledger = new Ledger(
-                files, clock, content.timeMillis(), openedCheckpoint, () -> createSnapshotEntries(asn -> true));
+                files,
+                clock,
+                content.timeMillis(),
+                openedCheckpoint,
+                () -> collectEntries(asn -> true, Limiter::addSnapshotEntries));
         checkpointer = new LedgerCheckpointer(ledger, maintenance);
         querierCounters = new QuerierCounters(networkCount);
         countersClearedMillis = content.timeMillis();
@@ -121,7 +128,11 @@ public final class BudgetGroup implements Closeable {
                 TimeUnit.SECONDS);
         if (content.checkpoint() > loggedCheckpoint) {
             // The host stopped before the log had its last charge.
-            group.checkpointer.requestCheckpoint();
+            group.hasPendingOpenedCharges = true;
+            group.checkpointer.requestCheckpoint().thenRun(() -> {
+                group.hasPendingOpenedCharges = false;
+                group.ledger.incrementVersion();
+            });
         }
         return group;
     }
@@ -223,7 +234,12 @@ public final class BudgetGroup implements Closeable {
     public byte[] exportLedger(IntPredicate isSelected) {
         // Read first, so that the entries include all that the checkpoint covers.
         long checkpoint = ledger.getDurableCheckpoint();
-        return LedgerExport.encode(new Content(ledger.getTimeMillis(), checkpoint, createSnapshotEntries(isSelected)));
+        long timeMillis = ledger.getTimeMillis();
+        List<LedgerEntry> entries = collectEntries(isSelected, Limiter::addExportEntries);
+        if (hasPendingOpenedCharges) {
+            entries.removeIf(RecentCharges::isMark);
+        }
+        return LedgerExport.encode(new Content(timeMillis, checkpoint, entries));
     }
 
     /** Adds the free subjects in the export of another host of the same networks, or in a backup. */
@@ -270,6 +286,8 @@ public final class BudgetGroup implements Closeable {
     public CompletableFuture<?> importAccount(LedgerImport imported, long minCheckpoint) {
         Content content = LedgerExport.decode(imported.export(), ledger.getTimeMillis());
         return importAccounts(content, (budget, snapshot) -> {
+            // A backup also marks charges whose checkpoint the log never got.
+            snapshot.removeIf(RecentCharges::isMark);
             if (content.checkpoint() >= minCheckpoint) {
                 budget.restoreAccount(snapshot);
             }
@@ -383,11 +401,12 @@ public final class BudgetGroup implements Closeable {
         }
     }
 
-    private List<LedgerEntry> createSnapshotEntries(IntPredicate isSelected) {
+    private List<LedgerEntry> collectEntries(
+            IntPredicate isSelected, BiConsumer<Limiter, List<LedgerEntry>> collector) {
         List<LedgerEntry> entries = new ArrayList<>();
         budgets.forEach((asn, budget) -> {
             if (isSelected.test(asn)) {
-                budget.getLimiter().addSnapshotEntries(entries);
+                collector.accept(budget.getLimiter(), entries);
             }
         });
         return entries;

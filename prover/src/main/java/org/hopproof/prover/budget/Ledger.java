@@ -98,6 +98,11 @@ final class Ledger implements Closeable {
         return version.get();
     }
 
+    /** Follows a change of the export that needs no entry. */
+    void incrementVersion() {
+        version.incrementAndGet();
+    }
+
     long getDurableCheckpoint() {
         return durableCheckpoint;
     }

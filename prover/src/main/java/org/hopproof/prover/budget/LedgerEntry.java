@@ -22,6 +22,7 @@ record LedgerEntry(EntryType type, int network, int subject, int querier, long t
         BUCKET,
         /** {@code querier} was charged for {@code subject}, which is free from then on. */
         GUESS,
+        /** After the subject's {@link #GUESS}, its other fields can hold a mark of {@link RecentCharges}. */
         FREE_SUBJECT,
         PUBLIC,
         DISCLOSURE,

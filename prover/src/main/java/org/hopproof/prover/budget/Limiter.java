@@ -47,7 +47,6 @@ final class Limiter {
     private final LedgerCheckpointer checkpointer;
     private final AsnSet exhaustedQueriers = new AsnSet();
     private final IntSet pendingSubjects = new IntOpenHashSet(0);
-    private final RecentCharges recentCharges = new RecentCharges();
 
     /** The snapshots that other hosts have sent to a new host, until it has one from each. */
     private Map<Fingerprint, List<LedgerEntry>> partnerSnapshots = Map.of();
@@ -135,14 +134,10 @@ final class Limiter {
                 long startMillis = Math.max(nowMillis, account.refillEndMillis.get(bucket));
                 recordEntry(EntryType.BUCKET, 0, bucket, startMillis + getRefillIntervalMillis(bucket));
             }
-            recordEntry(EntryType.GUESS, subject, querier, nowMillis);
-            recentCharges.addCharge(
-                    subject,
-                    new Charge(
-                            querier,
-                            nowMillis,
-                            getRefillIntervalMillis(ALL_QUERIERS),
-                            getRefillIntervalMillis(querier)));
+            LedgerEntry guess = new LedgerEntry(EntryType.GUESS, account.asn, subject, querier, nowMillis);
+            recordEntry(guess);
+            recordEntry(new Charge(guess, getRefillIntervalMillis(ALL_QUERIERS), getRefillIntervalMillis(querier))
+                    .createMark());
             pendingSubjects.add(subject);
             requestCheckpoint(subject);
             refreshBuckets();
@@ -186,6 +181,7 @@ final class Limiter {
             checkpoint = CompletableFuture.completedFuture(null);
         }
         if (pendingSubjects.remove(chargedSubject)) {
+            ledger.incrementVersion();
             publishFreeSubjects();
             refreshBuckets();
         }
@@ -237,7 +233,6 @@ final class Limiter {
 
     private void recordEntry(LedgerEntry entry) {
         account.apply(entry);
-        recentCharges.observeEntry(entry);
         ledger.append(entry);
     }
 
@@ -272,7 +267,6 @@ final class Limiter {
     /** Brings the limits up to the ledger's clock. */
     synchronized void refreshLimits() {
         account.removeExpired(ledger.getTimeMillis());
-        recentCharges.removeRefilledCharges(ledger.getTimeMillis());
         refreshBuckets();
         Status status = getStatus();
         if (status != loggedStatus && (status == Status.NEAR_LIMIT || status == Status.EXHAUSTED)) {
@@ -410,9 +404,12 @@ final class Limiter {
         if (account.freeSubjects.getSize() > previousFreeCount) {
             publishFreeSubjects();
         }
-        for (Charge charge : recentCharges.removeDuplicates(snapshot, account.share.hostSlot())) {
-            refundCharge(ALL_QUERIERS, charge.timeMillis() + charge.sharedIntervalMillis());
-            refundCharge(charge.querier(), charge.timeMillis() + charge.querierIntervalMillis());
+        for (Charge charge : account.recentCharges.findDuplicates(snapshot, account.share.hostSlot())) {
+            LedgerEntry guess = charge.guess();
+            // The mark is removed first, so that a torn commit cannot allow a second refund.
+            recordEntry(EntryType.FREE_SUBJECT, guess.subject(), 0, 0);
+            refundCharge(ALL_QUERIERS, guess.timeMillis() + charge.sharedIntervalMillis());
+            refundCharge(guess.querier(), guess.timeMillis() + charge.querierIntervalMillis());
         }
         observePartnerShare(snapshot);
     }
@@ -523,7 +520,14 @@ final class Limiter {
 
     synchronized void addSnapshotEntries(List<LedgerEntry> entries) {
         account.addSnapshotEntries(entries);
-        recentCharges.addSnapshotEntries(account.asn, entries);
+    }
+
+    /** Omits the marks of pending charges. An old disk could lose those unnoticed, after another host's refund. */
+    synchronized void addExportEntries(List<LedgerEntry> entries) {
+        int startIndex = entries.size();
+        account.addSnapshotEntries(entries);
+        entries.subList(startIndex, entries.size())
+                .removeIf(entry -> RecentCharges.isMark(entry) && pendingSubjects.contains(entry.subject()));
     }
 
     synchronized Status getStatus() {

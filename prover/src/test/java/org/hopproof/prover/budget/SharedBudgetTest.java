@@ -16,6 +16,8 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.hopproof.core.BadInputException;
 import org.hopproof.net.Fingerprint;
+import org.hopproof.net.KnownIssue;
+import org.hopproof.net.Polling;
 import org.hopproof.transport.Refusal;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -107,6 +109,101 @@ class SharedBudgetTest extends BudgetTestBase {
         assertThat(List.of(fixture.getSpentChargeCount(), standby.getSpentChargeCount()))
                 .containsExactly(3, 1);
         assertThat(fixture.spendBudget() + standby.spendBudget()).isEqualTo(CHARGE_LIMIT - 4);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void restartBeforeTheExchangeKeepsTheRefund(boolean restartsStandby) throws IOException {
+        standby.sendQuestion(QUERIER, CHARGEABLE[0]);
+        standby.sendQuestion(QUERIER, CHARGEABLE[1]);
+        fixture.sendQuestion(QUERIER, CHARGEABLE[0]);
+
+        // The first restart replays the journal, and the second a snapshot. The second round must not repeat the
+        // refund.
+        for (int round = 0; round < 2; round++) {
+            BudgetFixture host = restartsStandby ? standby : fixture;
+            host.restart();
+            host.restart();
+            exchangeLedgersTwice();
+        }
+
+        assertThat(List.of(fixture.spendBudget(), standby.spendBudget())).containsExactly(3, 3);
+    }
+
+    /** Without its checkpoint in the log, the first host could lose the charge to an old disk unnoticed. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void chargeIsRefundedOnlyOnceTheLogHasTheOtherHostsCheckpoint(boolean restartsFirstHost) throws IOException {
+        fixture.isLogAvailable = false;
+        fixture.sendQuestion(QUERIER, CHARGEABLE[0]);
+        standby.sendQuestion(QUERIER, CHARGEABLE[0]);
+        if (restartsFirstHost) {
+            fixture.restart();
+        }
+        exchangeLedgersTwice();
+        assertThat(standby.getSpentChargeCount()).isEqualTo(1);
+
+        // A host sends its export only after a change of the version.
+        long sentVersion = fixture.group.getLedgerVersion();
+        fixture.isLogAvailable = true;
+        Polling.waitUntil(() -> {
+            if (fixture.group.getLedgerVersion() != sentVersion) {
+                standby.group.mergeFreeSubjects(exportLedger(fixture)).join();
+            }
+            return standby.getSpentChargeCount() == 0;
+        });
+        assertThat(fixture.getSpentChargeCount()).isEqualTo(1);
+    }
+
+    @Test
+    void chargeThatAwaitsItsOwnCheckpointIsRefundedOnce() {
+        standby.sendQuestion(QUERIER, CHARGEABLE[1]);
+        standby.isLogAvailable = false;
+        standby.sendQuestion(QUERIER, CHARGEABLE[0]);
+        fixture.sendQuestion(QUERIER, CHARGEABLE[0]);
+        exchangeLedgersTwice();
+        assertThat(standby.getSpentChargeCount()).isEqualTo(1);
+
+        standby.isLogAvailable = true;
+        Polling.waitUntil(() -> standby.getStatus() != BudgetReport.Status.CHECKPOINT_OVERDUE);
+        exchangeLedgersTwice();
+        assertThat(standby.getSpentChargeCount()).isEqualTo(1);
+    }
+
+    @Test
+    void inheritedChargeIsNotRefunded() throws IOException {
+        fixture.sendQuestion(QUERIER, CHARGEABLE[0]);
+        restartStandbyOnAnEmptyDisk();
+        standby.group
+                .inheritLedger(new Fingerprint("%064x".formatted(1)), exportLedger(fixture))
+                .join();
+        standby.restart();
+
+        exchangeLedgersTwice();
+
+        assertThat(List.of(fixture.spendBudget(), standby.spendBudget())).containsExactly(3, 3);
+    }
+
+    @Test
+    @KnownIssue
+    void disclosureThatBothHostsMakeCountsOnce() {
+        for (BudgetFixture host : List.of(fixture, standby)) {
+            host.budget.setSettings(new BudgetSettings(32, 16, 0, 2)).join();
+            host.sendQuestionWithLinkToken(QUERIER, PROVIDER);
+        }
+
+        exchangeLedgersTwice();
+
+        assertThat(List.of(fixture, standby))
+                .anyMatch(host ->
+                        host.sendQuestionWithLinkToken(QUERIER, PROVIDER + 1).isAnswered());
+    }
+
+    @Test
+    @KnownIssue
+    void oneQuerierDoesNotCloseTheFirstHostAfterAReplacement() {
+        fixture.budget.setShare(0, 1);
+        assertOneQuerierLeavesOthersAnAnswer(2);
     }
 
     @Test
