@@ -43,7 +43,7 @@ A trace explained one long outage of the third build: an empty reply has no id, 
 Questions that are sent before the first late reply has shown the fault, about 0.4 s, can still time out.
 
 **Cost.** A relay probe crosses one link between relays, and each event loop sends one empty message in 30 s to a prover that has a slow link. Up to three empty messages for each silence of a host, and four for each comparison: twice a second at most, once in 5 s for a host that stays late, and one start in 5 ms for an event loop.
-A lost or delayed probe can move the questions to a slower route for 30 s, unless that makes them 85 ms late. Speed: not measured.
+A lost or delayed probe can move the questions to a slower route [until the next check](bug-brief-delay-pins-detour.md). Speed: not measured.
 
 **Tests.** `SlowRelayTest`: `questionsLeaveTheSlowRelay`, with a slow relay for each host, `oldOrMissingReportIsRenewedByAProbeAndNotByQuestions`, `questionsFindTheOnlyFastRouteBeforeTheRoundTripsShowIt`,
 `questionsFindTheOnlyFastRouteWhileLateRepliesKeepArriving` and `replyToAnEarlierProbeDoesNotCountForTheLatestOne`.

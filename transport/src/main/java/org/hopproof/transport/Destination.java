@@ -90,16 +90,20 @@ final class Destination {
     @Nullable
     DetourSearch detourSearch;
 
-    /** Runs from a late reply until it has a result, for at most {@link Timing#REPLY_TIMEOUT_MILLIS}. */
+    /** Runs from a late reply or a check of the detour until it has a result, for at most {@link Timing#REPLY_TIMEOUT_MILLIS}. */
     @Nullable
     RouteComparison comparison;
 
     private int comparisonStartMillis;
+    private boolean isCheckingDetour;
 
     /** The result of the last search or comparison. It comes first unless it is avoided, until the round trips have followed. */
     private @Nullable Route detour;
 
     private int detourStartMillis;
+
+    /** Whether a comparison has found {@link #detour}. The delay that it saw may be brief, so the comparison is repeated. */
+    private boolean isDetourCompared;
 
     /** By position in the host's route, its last reported round trip to that relay, and when that was reported or requested. */
     private final int[] accessMillis = {UNKNOWN_MILLIS, UNKNOWN_MILLIS};
@@ -173,18 +177,25 @@ final class Destination {
                 && (detour.localRelay() == avoidedLocalRelay || avoidedLocalRelay < 0);
     }
 
+    boolean isDetourCheckDue(int nowMillis) {
+        return detour != null && isDetourCompared && nowMillis - comparisonStartMillis > REPLY_TIMEOUT_MILLIS;
+    }
+
     /**
      * Returns a new comparison of the connected routes, or null if the last is too recent, or the questions have no
      * alternative. An avoided route is left out, since the reply to its probe would end the avoidance.
+     *
+     * @param isDetourCheck whether a faster route only ends {@link #detour}, so that lost probes cannot prolong it
      */
     @Nullable
-    RouteComparison startComparison(RelayLinks links, int nowMillis) {
+    RouteComparison startComparison(RelayLinks links, boolean isDetourCheck, int nowMillis) {
         int intervalMillis =
                 lateness.isPersistent(nowMillis) ? LATE_COMPARISON_INTERVAL_MILLIS : Timing.MAX_ROUND_TRIP_MILLIS;
         if (Integer.compareUnsigned(nowMillis - comparisonStartMillis, intervalMillis) < 0) {
             return null;
         }
         comparisonStartMillis = nowMillis;
+        isCheckingDetour = isDetourCheck;
         RouteComparison started = new RouteComparison(new Route(localRelay, remoteRelay));
         for (int position = 0; position < links.getRelayCount(); position++) {
             RelayLinks.RelayLink link = links.findReadyLink(position);
@@ -221,13 +232,18 @@ final class Destination {
             return null;
         }
         comparison = null;
-        return running.findDetour(new Route(localRelay, remoteRelay));
+        Route fasterRoute = running.findDetour(new Route(localRelay, remoteRelay));
+        if (isCheckingDetour && fasterRoute != null) {
+            detour = null;
+            return null;
+        }
+        return fasterRoute;
     }
 
     /** Returns whether the search or the comparison has now found a detour. */
     boolean advanceSearch(int elapsedMillis, int nowMillis) {
-        Route route = detourSearch == null ? null : detourSearch.pollDetour(elapsedMillis);
-        route = route == null ? pollComparison(elapsedMillis, nowMillis) : route;
+        Route searchedRoute = detourSearch == null ? null : detourSearch.pollDetour(elapsedMillis);
+        Route route = searchedRoute == null ? pollComparison(elapsedMillis, nowMillis) : searchedRoute;
         if (route == null) {
             return false;
         }
@@ -236,6 +252,7 @@ final class Destination {
         detourSearch = null;
         detour = route;
         detourStartMillis = nowMillis;
+        isDetourCompared = searchedRoute == null;
         return true;
     }
 

@@ -234,6 +234,9 @@ final class RelayedSender implements QuestionSender {
                     sendContent(destination, session, link, probedRelay, 0);
                 }
                 probeDetours(destination, session);
+                if (destination.isDetourCheckDue(loop.getPassMillis())) {
+                    compareRoutes(destination, true, loop.getPassMillis());
+                }
             }
         }
         unflushed.clear();
@@ -260,13 +263,13 @@ final class RelayedSender implements QuestionSender {
         }
     }
 
-    /** Follows a late reply. A host that has no further question gets no probes. */
-    private void compareRoutes(Destination destination, int nowMillis) {
+    /** Follows a late reply, or checks the detour. A host that has no further question gets no probes. */
+    private void compareRoutes(Destination destination, boolean isDetourCheck, int nowMillis) {
         Session session = destination.peer.findOutbound();
         if (session == null || hasStartedComparison || destination.attempts.getSize() == 0) {
             return;
         }
-        RouteComparison comparison = destination.startComparison(loop.links, nowMillis);
+        RouteComparison comparison = destination.startComparison(loop.links, isDetourCheck, nowMillis);
         if (comparison == null) {
             return;
         }
@@ -411,7 +414,7 @@ final class RelayedSender implements QuestionSender {
             }
         }
         if (delayMillis >= Lateness.LATE_DELAY_MILLIS) {
-            compareRoutes(destination, nowMillis);
+            compareRoutes(destination, false, nowMillis);
         }
         return count;
     }

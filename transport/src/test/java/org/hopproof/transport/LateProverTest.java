@@ -13,6 +13,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import org.hopproof.core.verdict.Reason;
 import org.hopproof.log.directory.Directory;
+import org.hopproof.net.KnownIssue;
 import org.hopproof.net.Polling;
 import org.hopproof.relay.link.Frames;
 import org.hopproof.transport.TransportFixture.TestHost;
@@ -84,6 +85,34 @@ class LateProverTest {
             List<Integer> acceptedCounts = countAcceptedQuestions(querier, List.of(lateHost));
 
             assertThat(acceptedCounts).containsExactly(OFFERED_COUNT);
+        }
+    }
+
+    /** The test reports the delay, so the round trips of both hosts stay equal, as they do for the first seconds. */
+    @Test
+    @KnownIssue
+    void questionsLeaveALateHostForItsTimelyStandby() throws Exception {
+        try (TransportFixture fixture = new TransportFixture(1)) {
+            TestHost querier = fixture.startHost(QUERIER, 0);
+            TestHost lateHost = fixture.startHost(2, 0);
+            querier.warmUp(2);
+            TestHost standby = fixture.startHost(2, 0);
+            Polling.waitUntil(() -> querier.endpoint.peers.findPeer(standby.getHostIndex()) != null);
+            CompletableFuture<Integer> lateAttemptCount = new CompletableFuture<>();
+
+            querier.endpoint.executeOnFirstLoop(loop -> {
+                RelayedSender sender = new RelayedSender(loop, querier.endpoint.peers);
+                Directory directory = querier.endpoint.peers.getDirectory();
+                Destination destination =
+                        sender.getDestination(querier.endpoint.peers.findPeer(lateHost.getHostIndex()));
+                querier.endpoint.peers.findPeer(standby.getHostIndex()).recordReply(false);
+                sender.addDelaySample(destination, 220, loop.getPassMillis() - 1_000);
+                sender.addDelaySample(destination, 220, loop.getPassMillis());
+                sender.sendQuestion(directory, directory.findIndex(2), new Question(), 0);
+                lateAttemptCount.complete(destination.attempts.getSize());
+            });
+
+            assertThat(lateAttemptCount.join()).isZero();
         }
     }
 

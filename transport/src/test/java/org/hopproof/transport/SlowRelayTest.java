@@ -16,6 +16,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BiFunction;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.hopproof.net.Polling;
@@ -347,6 +348,49 @@ class SlowRelayTest {
         assertThat(comparison.findDetour(currentRoute)).isEqualTo(isDetourExpected ? otherRoute : null);
         assertThat(comparison.findDetour(new Route(1, 3))).isEqualTo(isDetourExpected ? otherRoute : null);
         assertThat(comparison.findDetour(otherRoute)).isNull();
+    }
+
+    /** The test sets the time, and the order in which the probes are answered. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void comparedDetourEndsOnceAnotherRouteIsFaster(boolean isDelayOver) throws Exception {
+        try (TransportFixture fixture = new TransportFixture(3)) {
+            TestHost querier = fixture.startHost(1, 0, 1);
+            Peer peer =
+                    querier.endpoint.peers.findPeer(fixture.startHost(PROVER, 2).getHostIndex());
+            Destination destination = new Destination(peer, 0, 0);
+            Polling.waitUntil(() ->
+                    callWithLinks(querier, links -> links.findReadyLink(0) != null && links.findReadyLink(1) != null));
+
+            List<Boolean> results = callWithLinks(querier, links -> {
+                destination.chooseRoute(links, 0);
+                Route initialRoute = new Route(destination.localRelay, 2);
+                Route detourRoute = new Route(1 - destination.localRelay, 2);
+                finishComparison(destination, links, detourRoute, 0);
+                boolean isDetourUsed = destination.localRelay == detourRoute.localRelay();
+                finishComparison(destination, links, isDelayOver ? initialRoute : detourRoute, 1_001);
+                return List.of(
+                        isDetourUsed,
+                        destination.localRelay == initialRoute.localRelay(),
+                        destination.isDetourCheckDue(1_500),
+                        destination.isDetourCheckDue(2_002));
+            });
+
+            assertThat(results).containsExactly(true, isDelayOver, false, !isDelayOver);
+        }
+    }
+
+    private static <T> T callWithLinks(TestHost host, Function<RelayLinks, T> function) {
+        CompletableFuture<T> result = new CompletableFuture<>();
+        host.endpoint.executeOnFirstLoop(loop -> result.completeAsync(() -> function.apply(loop.links), Runnable::run));
+        return result.join();
+    }
+
+    private static void finishComparison(Destination destination, RelayLinks links, Route fastestRoute, int nowMillis) {
+        destination.startComparison(links, destination.isDetourCheckDue(nowMillis), nowMillis);
+        destination.recordReplyRoute(fastestRoute, true, nowMillis);
+        destination.advanceSearch(Timing.RETRY_MILLIS + 1, nowMillis);
+        destination.chooseRoute(links, nowMillis);
     }
 
     @Test
