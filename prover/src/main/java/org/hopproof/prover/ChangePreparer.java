@@ -51,7 +51,7 @@ record ChangePreparer(
         NetworkSecrets secrets = prover.getNetwork().secrets();
         return switch (step) {
             case SERVE_REQUEST -> prepareRequest(logged, round);
-            case COMMIT_POLICY -> prepareTree(planRecommit(logged, round), logged, round, null);
+            case COMMIT_POLICY -> prepareRecommit(logged, round);
             case CONFIRM_CUSTOMERS ->
                 prepareConfirmed(prover.getNetwork().inSyncSet().pendingEdits(), logged.getLastEpoch(), null);
             case APPLY_QUEUED_REQUEST -> prepareSecrets(storeRequests.applyNext(logged), logged, null);
@@ -66,6 +66,19 @@ record ChangePreparer(
                 prepareSecrets(secrets.withKeys(Objects.requireNonNull(secrets.nextKeys()), null), logged, null);
             default -> null;
         };
+    }
+
+    /** A lost commitment may have been pending, so its edits take effect now, which identifies its repetition. */
+    private Change prepareRecommit(LoggedNetwork logged, Round round) {
+        Plan plan = planRecommit(logged, round);
+        Change change = prepareTree(plan, logged, round, null);
+        return findLostRow(logged) == null
+                ? change
+                : new Change(
+                        change.network().withCustomerEdits(plan.metadata().customerEdits()),
+                        change.epoch(),
+                        change.tree(),
+                        null);
     }
 
     /** Plans the latest policy again, or the initial one if the network has no commitment. */

@@ -232,13 +232,44 @@ record LoggedNetwork(Directory directory, int index) {
         StoredNetwork marked = repetition == null || hasPendingChange(network)
                 ? network
                 : network.withHistory(network.history().withLoggedRoot(repetition.root()));
-        boolean hasFencedRow = marked.pendingFence() != StoredNetwork.VOID_FENCE
-                && marked.pendingFence() != getFence()
-                && marked.commitments().stream().anyMatch(row -> row.epoch() > getLastEpoch());
+        // The log may still accept a row without a fence, but not once a later change of customers is in effect.
+        boolean hasFencedRow = marked.pendingFence() != getFence()
+                && marked.commitments().stream()
+                        .anyMatch(row -> row.epoch() > getLastEpoch()
+                                && (marked.pendingFence() != StoredNetwork.VOID_FENCE
+                                        || precedesCustomers(row, marked)));
         if (hasFencedRow && findCurrentRow(marked) != null && findLostRow(marked) == null) {
             return replacePending(promoteSecrets(marked), null, null);
         }
         return marked.pendingFence() > getFence() ? marked.withPendingFence(StoredNetwork.VOID_FENCE) : marked;
+    }
+
+    /** Returns whether {@code row} would change the providers or peers, and {@code network} has later customer edits. */
+    private boolean precedesCustomers(StoredCommitment row, StoredNetwork network) {
+        return changesCommittedLists(row, network)
+                && row.metadata().customerEdits().getLatestTime()
+                        < network.customerEdits().getLatestTime();
+    }
+
+    private boolean changesCommittedLists(StoredCommitment row, StoredNetwork network) {
+        StoredCommitment current = findCurrentRow(network);
+        return current != null && !row.policy().hasSameCommittedLists(current.policy());
+    }
+
+    /**
+     * Voids a change of providers or peers that was pending before the last forced recovery, for a committer that starts.
+     * Its disk may be an old one, and the log may have reached the change's fence again after later changes.
+     */
+    StoredNetwork voidEarlierGeneration(StoredNetwork network) {
+        StoredCommitment row = findPendingRow(network);
+        // Without hasCurrentPartners, the edits omit the generation.
+        return row != null
+                        && network.history().hasCurrentPartners()
+                        && row.metadata().customerEdits().precedesGeneration(directory.getGeneration())
+                        && changesCommittedLists(row, network)
+                        && findRepetition(network) == null
+                ? network.withPendingFence(StoredNetwork.VOID_FENCE)
+                : network;
     }
 
     /**

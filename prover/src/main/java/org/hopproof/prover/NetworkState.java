@@ -81,6 +81,7 @@ final class NetworkState {
     private boolean isMoveRequested;
     private boolean hasQueuedRemoval;
     private boolean isUnsaved;
+    private boolean hasSeenLog;
 
     /** Whether the trees could not be built, because the log held retired keys. */
     private boolean areTreesMissing;
@@ -200,6 +201,10 @@ final class NetworkState {
 
     private void promoteChanges(LoggedNetwork logged, Round round) {
         StoredNetwork network = logged.promoteSecrets(logged.voidFencedChange(prover.getNetwork()));
+        if (!hasSeenLog && isCommitter(logged, round)) {
+            network = logged.voidEarlierGeneration(network);
+        }
+        hasSeenLog = true;
         if (isMoveRequested && network.secrets().findHostPosition(round.host()) < 0) {
             network = logged.followMoves(network);
         }

@@ -13,10 +13,10 @@ import org.hopproof.core.policy.Policy;
 import org.hopproof.log.directory.Commands;
 import org.hopproof.log.directory.Directory;
 import org.hopproof.net.FileTrees;
-import org.hopproof.net.KnownIssue;
 import org.hopproof.prover.ProverFixture.TestHost;
 import org.hopproof.prover.ProverStatus.State;
 import org.hopproof.prover.store.SecretsRequest;
+import org.hopproof.prover.store.StoredNetwork;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -48,6 +48,10 @@ class RepeatedCommitmentTest extends StandbyTestBase {
         second.stop();
         first.stop();
         forceRecovery(recovered);
+        startHostsWithoutAppends();
+    }
+
+    private void startHostsWithoutAppends() throws IOException {
         AtomicBoolean isAppending = new AtomicBoolean();
         first.appender = commands -> {
             isAppending.set(true);
@@ -104,7 +108,6 @@ class RepeatedCommitmentTest extends StandbyTestBase {
     }
 
     @Test
-    @KnownIssue // The log reaches the fence of the voided change again.
     void oldDiskDoesNotAppendAChangeThatARecoveryHasVoided() throws IOException {
         waitUntilReplicated();
         Directory recovered = fixture.log.getDirectory();
@@ -129,6 +132,48 @@ class RepeatedCommitmentTest extends StandbyTestBase {
         waitUntil(() -> !hasPendingChange(first));
 
         assertThat(fixture.getLoggedEpoch(1)).isEqualTo(1);
+    }
+
+    @Test
+    void recoveryDoesNotRepeatAVoidedChangeThatALaterOneHasFollowed() throws IOException {
+        waitUntilReplicated();
+        Directory beforeEpoch = fixture.log.getDirectory();
+        first.getProver(1).setPolicy(LOST_POLICY).join();
+        waitUntilReplicated();
+        second.stop();
+        interruptChange();
+        // A restore and a rejoin mark a pending change in this way.
+        updateStore(first, network -> network.withPendingFence(StoredNetwork.VOID_FENCE));
+        first.start();
+        first.getProver(1).setPolicy(LATER_POLICY).join();
+        restartAfterRecovery(beforeEpoch);
+
+        assertThat(findDecidingPolicy(first).providers()).containsExactly(3);
+        assertThat(findDecidingPolicy(first).customers()).containsExactly(7, 8);
+    }
+
+    @Test
+    void standbyIsNotReadyWhileAnInterruptedChangeIsRepeated() throws IOException {
+        waitUntilReplicated();
+        Directory recovered = fixture.log.getDirectory();
+        excludeHost(second);
+        first.getProver(1).setPolicy(LOST_POLICY).join();
+        interruptChange();
+        forceRecovery(recovered);
+        startHostsWithoutAppends();
+
+        assertThat(getLogged().awaitsRepetition(second.getProver(1).getNetwork()))
+                .isTrue();
+        assertThat(second.getProver(1).getStatus().state()).isNotEqualTo(State.READY);
+    }
+
+    /** Stops the first host while it has a pending change of providers and customers. */
+    private void interruptChange() throws IOException {
+        first.appender = commands -> new CompletableFuture<>();
+        first.getProver(1).setPolicy(new Policy(1, asns(20), NONE, asns(9)));
+        waitUntil(() -> hasPendingChange(first));
+        first.stop();
+        first.appender = fixture.log::append;
     }
 
     private void restartAfterRecovery(Directory recovered) throws IOException {

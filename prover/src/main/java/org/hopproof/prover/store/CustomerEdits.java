@@ -81,6 +81,11 @@ public record CustomerEdits(Map<Integer, Long> versions) {
                 .orElse(0);
     }
 
+    /** Returns whether every change has a term below those of {@code generation}. */
+    public boolean precedesGeneration(int generation) {
+        return getLatestTime() >>> FENCE_SHIFT < computeTerm(generation, 0);
+    }
+
     /** Returns a lower bound of the committer's fence at the latest change, or 0. */
     int getLatestFence() {
         return (int) (getLatestTime() >>> FENCE_SHIFT) % TERMS_PER_GENERATION;
