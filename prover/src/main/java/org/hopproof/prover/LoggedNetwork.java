@@ -262,7 +262,7 @@ record LoggedNetwork(Directory directory, int index) {
      */
     StoredNetwork voidEarlierGeneration(StoredNetwork network) {
         StoredCommitment row = findPendingRow(network);
-        // Without hasCurrentPartners, the edits omit the generation.
+        // Without hasCurrentPartners, the edits may omit the generation.
         return row != null
                         && network.history().hasCurrentPartners()
                         && row.metadata().customerEdits().precedesGeneration(directory.getGeneration())

@@ -19,6 +19,7 @@ import org.hopproof.log.directory.Directory;
 import org.hopproof.log.directory.NetworkKeys;
 import org.hopproof.net.KnownIssue;
 import org.hopproof.prover.ProverFixture.TestHost;
+import org.hopproof.prover.replication.Partner;
 import org.hopproof.prover.replication.TestPartners;
 import org.hopproof.prover.store.Access;
 import org.hopproof.prover.store.CustomerEdits;
@@ -199,7 +200,52 @@ class LateLostCommitmentTest extends StandbyTestBase {
         assertLaterPolicyOutranksLostFence(recovered);
     }
 
+    @Test
+    void customersUnderALostFenceDoNotReplaceALaterPolicyBesideAnOlderThirdHost() throws IOException {
+        TestHost third = addStandby();
+        stopAsOlderHost(third);
+        Directory recovered = fixture.log.getDirectory();
+        Policy expected = setPolicyAfterLostFence(recovered);
+        third.start();
+
+        assertBothHostsDecideFrom(expected);
+    }
+
+    @Test
+    void editsIgnoreTheGenerationIfOnlyAnOlderHostIsDown() throws IOException {
+        startGeneration();
+        stopAsOlderHost(addStandby());
+        addCustomer(first, 8).join();
+
+        assertThat(first.getProver(1).getNetwork().customerEdits().precedesGeneration(1))
+                .isTrue();
+    }
+
+    /** Excludes {@code third}, and has the other hosts record that it last ran version 0.3.0. */
+    private void stopAsOlderHost(TestHost third) throws IOException {
+        waitUntil(() -> Stream.of(first, second)
+                .map(host -> host.getProver(1))
+                .allMatch(prover -> prover.hasAllCopies()
+                        && prover.getPartners().size() == 2
+                        && prover.getPartners().stream().allMatch(Partner::hasCurrentFormat)));
+        excludeHost(third);
+        for (TestHost host : List.of(first, second)) {
+            waitUntil(() -> {
+                host.getProver(1).getPartners().stream()
+                        .filter(partner -> partner.getHost().fingerprint().equals(third.fingerprint))
+                        .forEach(TestPartners::markOlderFormat);
+                return !host.getProver(1).getNetwork().history().hasCurrentPartners();
+            });
+            waitUntilInSync(host);
+        }
+    }
+
     private void assertLaterPolicyOutranksLostFence(Directory recovered) throws IOException {
+        assertBothHostsDecideFrom(setPolicyAfterLostFence(recovered));
+    }
+
+    /** Leaves only the second host running, and returns the policy that it has acknowledged. */
+    private Policy setPolicyAfterLostFence(Directory recovered) throws IOException {
         excludeHost(second);
         first.getProver(1).setPolicy(withCustomers(7)).join();
         first.stop();
@@ -207,8 +253,7 @@ class LateLostCommitmentTest extends StandbyTestBase {
         second.start();
         Policy expected = new Policy(1, asns(20), NONE, asns(8));
         second.getProver(1).setPolicy(expected).join();
-
-        assertBothHostsDecideFrom(expected);
+        return expected;
     }
 
     @Test

@@ -20,14 +20,16 @@ import org.hopproof.log.directory.NetworkKeys;
  * @param retiredKeys the keys that rotations have replaced. They only sign: their agreement secrets are zeros
  * @param hasCurrentPartners whether the host has seen all other hosts of the network run version 0.4.0 or later, and
  *     none run an earlier one since
+ * @param currentPartnerCount how many other hosts ran version 0.4.0 or later when the host last saw them
  */
 public record LocalHistory(
         long missedSequence,
         long loggedRootPrefix,
         long[] rootPrefixes,
         List<NetworkKeys> retiredKeys,
-        boolean hasCurrentPartners) {
-    static final LocalHistory EMPTY = new LocalHistory(0, 0, new long[0], List.of(), false);
+        boolean hasCurrentPartners,
+        int currentPartnerCount) {
+    static final LocalHistory EMPTY = new LocalHistory(0, 0, new long[0], List.of(), false, 0);
 
     private static long getPrefix(byte[] root) {
         return root.length < Long.BYTES ? 0 : ByteBuffer.wrap(root).getLong();
@@ -43,13 +45,15 @@ public record LocalHistory(
     }
 
     public LocalHistory withLoggedRoot(byte[] root) {
-        return new LocalHistory(missedSequence, getPrefix(root), rootPrefixes, retiredKeys, hasCurrentPartners);
+        return new LocalHistory(
+                missedSequence, getPrefix(root), rootPrefixes, retiredKeys, hasCurrentPartners, currentPartnerCount);
     }
 
     public LocalHistory withRoot(byte[] root) {
         long[] prefixes = Arrays.copyOf(rootPrefixes, rootPrefixes.length + 1);
         prefixes[rootPrefixes.length] = getPrefix(root);
-        return new LocalHistory(missedSequence, loggedRootPrefix, prefixes, retiredKeys, hasCurrentPartners);
+        return new LocalHistory(
+                missedSequence, loggedRootPrefix, prefixes, retiredKeys, hasCurrentPartners, currentPartnerCount);
     }
 
     /** Adds the roots of {@code other}. Returns this object if it has them all. */
@@ -62,7 +66,13 @@ public record LocalHistory(
                 .toArray();
         return Arrays.equals(prefixes, rootPrefixes)
                 ? this
-                : new LocalHistory(missedSequence, loggedRootPrefix, prefixes, retiredKeys, hasCurrentPartners);
+                : new LocalHistory(
+                        missedSequence,
+                        loggedRootPrefix,
+                        prefixes,
+                        retiredKeys,
+                        hasCurrentPartners,
+                        currentPartnerCount);
     }
 
     /** Adds the retired keys of {@code other}. Returns this object if it has them all. */
@@ -78,11 +88,17 @@ public record LocalHistory(
     }
 
     public LocalHistory withCurrentPartners(boolean areCurrent) {
-        return new LocalHistory(missedSequence, loggedRootPrefix, rootPrefixes, retiredKeys, areCurrent);
+        return new LocalHistory(
+                missedSequence, loggedRootPrefix, rootPrefixes, retiredKeys, areCurrent, currentPartnerCount);
+    }
+
+    public LocalHistory withCurrentPartnerCount(int count) {
+        return new LocalHistory(missedSequence, loggedRootPrefix, rootPrefixes, retiredKeys, hasCurrentPartners, count);
     }
 
     LocalHistory withMissedSequence(long sequence) {
-        return new LocalHistory(sequence, loggedRootPrefix, rootPrefixes, retiredKeys, hasCurrentPartners);
+        return new LocalHistory(
+                sequence, loggedRootPrefix, rootPrefixes, retiredKeys, hasCurrentPartners, currentPartnerCount);
     }
 
     LocalHistory withRetiredKeys(NetworkKeys keys) {
@@ -92,24 +108,26 @@ public record LocalHistory(
                 rootPrefixes,
                 Stream.concat(retiredKeys.stream(), Stream.of(keys.withoutAgreementSecret()))
                         .toList(),
-                hasCurrentPartners);
+                hasCurrentPartners,
+                currentPartnerCount);
     }
 
     void writeTo(ByteBuf output) {
         output.writeLong(missedSequence).writeLong(loggedRootPrefix).writeInt(rootPrefixes.length);
         LongStream.of(rootPrefixes).forEach(output::writeLong);
         Binary.writeList(output, retiredKeys, NetworkSecrets::writeKeys);
-        output.writeBoolean(hasCurrentPartners);
+        output.writeByte(currentPartnerCount << 1 | (hasCurrentPartners ? 1 : 0));
     }
 
     static LocalHistory readFrom(ByteBuf input) {
+        long missedSequence = input.readLong();
+        long loggedRootPrefix = input.readLong();
+        long[] rootPrefixes = Binary.readList(input, ByteBuf::readLong).stream()
+                .mapToLong(Long::longValue)
+                .toArray();
+        List<NetworkKeys> retiredKeys = Binary.readList(input, NetworkSecrets::readKeys);
+        int partnerBits = input.readUnsignedByte();
         return new LocalHistory(
-                input.readLong(),
-                input.readLong(),
-                Binary.readList(input, ByteBuf::readLong).stream()
-                        .mapToLong(Long::longValue)
-                        .toArray(),
-                Binary.readList(input, NetworkSecrets::readKeys),
-                input.readBoolean());
+                missedSequence, loggedRootPrefix, rootPrefixes, retiredKeys, (partnerBits & 1) != 0, partnerBits >> 1);
     }
 }
