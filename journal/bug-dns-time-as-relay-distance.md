@@ -7,6 +7,6 @@ made a running relay look like a failed one. A host keeps its choice for as long
 
 **Fix.** It resolves all names first, for up to 8 s, and measures connections to the IP addresses.
 
-**Cost.** While a relay's name times out, a host that must choose a relay publishes its route up to 8 s later. A host that keeps its relays measures nothing.
+**Cost.** While a relay's name times out, a host that must choose a relay publishes its route up to 8 s later, [unless it finds near ones](bug-dns-timeout-delays-relay-choice.md). A host that keeps its relays measures nothing.
 
 **Test.** `RelayChooserTest.prefersRunningRelaysWithSlowNamesToFailedOnes`.

@@ -5,6 +5,7 @@ import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -29,7 +30,7 @@ final class RelayChooser {
     private static final int CONNECTS_PER_BATCH = 32;
 
     /** Exceeds the 5 s after which glibc asks the next name server. */
-    private static final long RESOLVE_TIMEOUT_MILLIS = 8_000;
+    static final long RESOLVE_TIMEOUT_MILLIS = 8_000;
 
     private RelayChooser() {}
 
@@ -66,7 +67,7 @@ final class RelayChooser {
         List<Integer> candidates = new ArrayList<>(shared.keySet());
         Collections.shuffle(candidates);
         if (candidates.size() > HostRoute.MAX_RELAY_COUNT) {
-            Map<Integer, Long> nanos = measureConnects(resolveAddresses(shared, candidates, transport), transport);
+            Map<Integer, Long> nanos = measureCandidates(shared, candidates, kept, transport);
             long nearNanos =
                     NEAR_NANOS + nanos.values().stream().min(Long::compare).orElse(0L);
             candidates.sort(
@@ -78,9 +79,12 @@ final class RelayChooser {
                 .toArray();
     }
 
-    /** Returns the IP address of each candidate that resolves in time, in order, so that DNS time is not taken for distance. */
-    private static Map<Integer, Address> resolveAddresses(
-            Map<Integer, RelayRecord> shared, List<Integer> candidates, Transport transport)
+    /**
+     * Measures the candidates by IP address, so that DNS time is not taken for distance. It stops waiting for names once it
+     * has enough relays within {@link #NEAR_NANOS}, since no other could rank before them.
+     */
+    private static Map<Integer, Long> measureCandidates(
+            Map<Integer, RelayRecord> shared, List<Integer> candidates, int[] kept, Transport transport)
             throws InterruptedException {
         Map<Integer, CompletableFuture<InetSocketAddress>> lookups = new LinkedHashMap<>();
         CountDownLatch finished = new CountDownLatch(candidates.size());
@@ -89,7 +93,29 @@ final class RelayChooser {
             lookups.put(index, transport.resolveAsync(address));
         }
         lookups.values().forEach(lookup -> lookup.thenRun(finished::countDown));
-        finished.await(RESOLVE_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS);
+        long endNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(RESOLVE_TIMEOUT_MILLIS);
+        Map<Integer, Long> nanos = new HashMap<>();
+        while (true) {
+            boolean isLastRound = finished.await(Timing.REPLY_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS)
+                    || System.nanoTime() - endNanos >= 0;
+            measureConnects(getResolvedAddresses(lookups), transport)
+                    .forEach((index, connectNanos) -> nanos.merge(index, connectNanos, Math::min));
+            IntStream nearIndexes = nanos.entrySet().stream()
+                    .filter(entry -> entry.getValue() <= NEAR_NANOS)
+                    .mapToInt(Map.Entry::getKey);
+            if (isLastRound
+                    || IntStream.concat(IntStream.of(kept), nearIndexes)
+                                    .distinct()
+                                    .count()
+                            >= HostRoute.MAX_RELAY_COUNT) {
+                return nanos;
+            }
+        }
+    }
+
+    /** Returns the IP addresses that {@code lookups} have found so far, in their order. */
+    private static Map<Integer, Address> getResolvedAddresses(
+            Map<Integer, CompletableFuture<InetSocketAddress>> lookups) {
         Map<Integer, Address> addresses = new LinkedHashMap<>();
         lookups.forEach((index, lookup) -> {
             InetSocketAddress resolved = lookup.getNow(null);
