@@ -13,6 +13,7 @@ import org.hopproof.core.policy.Policy;
 import org.hopproof.log.directory.Commands;
 import org.hopproof.log.directory.Directory;
 import org.hopproof.net.FileTrees;
+import org.hopproof.net.KnownIssue;
 import org.hopproof.prover.ProverFixture.TestHost;
 import org.hopproof.prover.ProverStatus.State;
 import org.hopproof.prover.store.SecretsRequest;
@@ -109,7 +110,18 @@ class RepeatedCommitmentTest extends StandbyTestBase {
 
     @Test
     void oldDiskDoesNotAppendAChangeThatARecoveryHasVoided() throws IOException {
+        assertOldDiskAppendsNothing(false);
+    }
+
+    @Test
+    @KnownIssue // Beside a host of version 0.3.0, the edits of the change do not show its generation.
+    void oldDiskBesideAnOlderHostDoesNotAppendAVoidedChange() throws IOException {
+        assertOldDiskAppendsNothing(true);
+    }
+
+    private void assertOldDiskAppendsNothing(boolean hasOlderPartner) throws IOException {
         waitUntilReplicated();
+        waitUntil(() -> first.getProver(1).getNetwork().history().hasCurrentPartners());
         Directory recovered = fixture.log.getDirectory();
         second.stop();
         first.stop();
@@ -128,6 +140,9 @@ class RepeatedCommitmentTest extends StandbyTestBase {
         first.stop();
         FileTrees.delete(first.dataDirectory);
         FileTrees.copySecret(oldDisk, first.dataDirectory);
+        if (hasOlderPartner) {
+            updateStore(first, network -> network.withHistory(network.history().withCurrentPartners(false)));
+        }
         first.start();
         waitUntil(() -> !hasPendingChange(first));
 
