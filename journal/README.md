@@ -147,6 +147,7 @@ the [manual](../docs/README.md) describes the present.
 - [bmp-shared-link-local-address](bug-bmp-shared-link-local-address.md): Over BMP the second of two neighbors with one link-local address got no verdicts.
 - [bmp-unmatched-withdrawal](bug-bmp-unmatched-withdrawal.md): Over BMP from GoBGP, the withdrawal of a path that the node never got ends a leak of the first table (open).
 - [bounce-at-orderly-stop](bug-bounce-at-orderly-stop.md): An orderly stop of a host left live questions from a distant site undecided.
+- [brief-delay-pins-detour](bug-brief-delay-pins-detour.md): One second of delay kept a prover's questions on a slower route for 30 s.
 - [bundle-offer-dropped](bug-bundle-offer-dropped.md): After a `move`, `status` reported the bundle on none of its relays, although both held it.
 - [cache-growth-exhausts-heap](bug-cache-growth-exhausts-heap.md): One client's announcements ended a node with a small heap in `OutOfMemoryError`.
 - [client-close-in-callback](bug-client-close-in-callback.md): `VerifyClient.close` threw in a future's callback, and no later call stopped the client's thread.
@@ -176,9 +177,11 @@ the [manual](../docs/README.md) describes the present.
 - [deferred-request-blocks-removal](bug-deferred-request-blocks-removal.md): A deferred request at an excluded standby blocked the removal of its lost committer.
 - [departed-account-passes-for-current](bug-departed-account-passes-for-current.md): Moving back to a host whose networks had left one after the other refilled the budget of the first.
 - [descriptor-exhaustion](bug-descriptor-exhaustion.md): A few seconds without file descriptors stopped log syncs and replication until a restart.
+- [disclosure-counts-at-each-host](bug-disclosure-counts-at-each-host.md): A neighbor that two hosts disclose counts twice towards `disclosure_limit`.
 - [disk-before-upgrade-ignores-exclusions](bug-disk-before-upgrade-ignores-exclusions.md): A committer on a disk from before its upgrade ignored the exclusions since, and stopped the standby that had a later change.
 - [distant-backup-relay-retried](bug-distant-backup-relay-retried.md): About 1% of the live questions timed out, without any fault, if a prover's second relay was more distant than its first.
 - [dns-time-as-relay-distance](bug-dns-time-as-relay-distance.md): With slow DNS, a host chose its relays at random, failed ones included.
+- [dns-timeout-delays-relay-choice](bug-dns-timeout-delays-relay-choice.md): One relay's name that timed out delayed every choice of relays by 8 s.
 - [dns-timeouts-block-connections](bug-dns-timeouts-block-connections.md): DNS timeouts of a few relays kept a process from opening any connection.
 - [dual-stack-name](bug-dual-stack-name.md): An IPv6-only machine could not connect to a name that also has an IPv4 address.
 - [earlier-mode-wins](bug-earlier-mode-wins.md): An earlier `enforce` on another host overrode a later acknowledged `report-only`.
@@ -238,6 +241,7 @@ the [manual](../docs/README.md) describes the present.
 - [late-append-after-old-disk](bug-late-append-after-old-disk.md): An append from before a restart on an old disk replaced a later acknowledged policy.
 - [late-fetch-undoes-mode](bug-late-fetch-undoes-mode.md): After a `move`, a failed second fetch of the enforcement settings suspended the mode that the operator had just set.
 - [late-first-charge](bug-late-first-charge.md): The collusion benchmark counted a subject's late first charge as a second one.
+- [late-host-preferred-to-standby](bug-late-host-preferred-to-standby.md): Questions stay for about 4 s at a first host whose links have become slow, although its standby is healthy.
 - [late-host-revives-lost-commitment](bug-late-host-revives-lost-commitment.md): After a forced recovery, a host that returned late applied half of a lost change, or replaced a later one.
 - [late-hosts-share-limit-unfairly](bug-late-hosts-share-limit-unfairly.md): One late host could take the whole limit of late hosts, and refused questions never reached its standby.
 - [late-miss-uses-up-retry](bug-late-miss-uses-up-retry.md): A watched route never got a live answer if its lookups took over 925 ms to miss.
@@ -285,7 +289,7 @@ the [manual](../docs/README.md) describes the present.
 - [newer-backup-cancels-move](bug-newer-backup-cancels-move.md): The newer backup for a `commitment_lost` move cancelled the move.
 - [newer-network-backup-drops-limits](bug-newer-network-backup-drops-limits.md): A second `restore --replace` on a shared host gave another result than a first restore.
 - [no-start-on-full-disk](bug-no-start-on-full-disk.md): A node that worked on a full disk could not restart on it.
-- [old-disk-appends-voided-change](bug-old-disk-appends-voided-change.md): After a forced recovery, a committer on an old disk can append a change that the recovery has voided.
+- [old-disk-appends-voided-change](bug-old-disk-appends-voided-change.md): After a forced recovery, a committer on an old disk appended a change that the recovery had voided.
 - [old-disk-drops-customers](bug-old-disk-drops-customers.md): An old disk or backup of a network's only host drops changes of customers, unnoticed.
 - [old-disk-ends-exclusion](bug-old-disk-ends-exclusion.md): A committer on an old or empty disk readmitted its excluded standby, and both served replaced customers.
 - [old-disk-enforces](bug-old-disk-enforces.md): An old disk turned report-only back into enforce, unnoticed.
@@ -294,6 +298,8 @@ the [manual](../docs/README.md) describes the present.
 - [old-disk-trusts-excluded-standby](bug-old-disk-trusts-excluded-standby.md): A committer on an old disk or backup could take an excluded standby for current, and lose acknowledged changes of customers.
 - [old-disk-undoes-reset](bug-old-disk-undoes-reset.md): An old disk undid a budget reset for a querier, despite a current copy of the ledger.
 - [old-standby-confirms-excluded-host](bug-old-standby-confirms-excluded-host.md): A standby of 0.3.0 kept an excluded, upgraded standby deciding routes from replaced customers.
+- [older-third-host-disables-generation](bug-older-third-host-disables-generation.md): Beside a third host of 0.3.0, earlier customers replaced a later policy between two upgraded hosts after a forced recovery.
+- [one-querier-closes-replaced-budget](bug-one-querier-closes-replaced-budget.md): After a failed host of two is replaced, one querier can exhaust the first host's share for all.
 - [one-querier-closes-shared-budget](bug-one-querier-closes-shared-budget.md): With a standby, one querier within its own limit exhausted the budget for all others.
 - [other-members-aggregate](bug-other-members-aggregate.md): Another confederation member's `as-set` aggregate made a router flap a leak without end.
 - [overlap-bundle-exceeds-relay-limit](bug-overlap-bundle-exceeds-relay-limit.md): A rotation with an overlap could take a network's whole bundle off the relays.
@@ -337,10 +343,12 @@ the [manual](../docs/README.md) describes the present.
 - [reconnection-without-backoff](bug-reconnection-without-backoff.md): Relays and hosts redialed a failing relay every 200 ms, each time with a TLS handshake.
 - [recovered-standby-waits-for-first-host](bug-recovered-standby-waits-for-first-host.md): After a forced recovery, the standby of a network without a policy waited without end for its lost first host.
 - [recovery-commits-first-policy](bug-recovery-commits-first-policy.md): After a forced recovery that lost all epochs of a network, its host committed the policy of `init` again.
+- [recovery-repeats-change-voided-by-rejoin](bug-recovery-repeats-change-voided-by-rejoin.md): A forced recovery committed the providers of a change that a restore or a rejoin had voided.
 - [recovery-revives-lost-policy](bug-recovery-revives-lost-policy.md): A policy that a forced recovery had lost replaced a later acknowledged one.
 - [recovery-splits-change](bug-recovery-splits-change.md): A forced recovery undid the providers of an acknowledged change, and kept its customers.
 - [recovery-stops-intact-network](bug-recovery-stops-intact-network.md): A forced recovery that lost two epochs, or a key rotation, stopped a network whose disk was intact.
 - [recovery-undoes-first-sealing-change](bug-recovery-undoes-first-sealing-change.md): A forced recovery undid `sealing disable` of a network that had never changed the policy of `init --policy`.
+- [refund-before-checkpoint](bug-refund-before-checkpoint.md): A standby was refunded for a charge that the other host could still lose to an old disk.
 - [refused-expiring-bundle-not-fetched](bug-refused-expiring-bundle-not-fetched.md): A relay did not fetch the previous tokens' answers that it had once refused, though it had spare memory again.
 - [refused-route-never-verified](bug-refused-route-never-verified.md): A router's route that was refused at the limit of watched routes was never verified again (partly open).
 - [refused-routes-close-session](bug-refused-routes-close-session.md): Past the limit of watched routes, a BMP session was closed again and again.
@@ -357,6 +365,7 @@ the [manual](../docs/README.md) describes the present.
 - [removed-host-takes-over](bug-removed-host-takes-over.md): After a successful `standby remove`, the removed host could evict the host that should stay.
 - [removed-host-wins-readmission](bug-removed-host-wins-readmission.md): A standby that a host of 0.3.0 had removed took the network at a second admission.
 - [repeated-change-skips-epoch](bug-repeated-change-skips-epoch.md): After a failed change of customers was repeated at a standby, a partitioned host kept the other list.
+- [repeated-interrupted-change-shows-half-policy](bug-repeated-interrupted-change-shows-half-policy.md): When a forced recovery lost an epoch and the next change was interrupted, a standby combined the lists of two policies.
 - [repeated-restore-drops-networks](bug-repeated-restore-drops-networks.md): A `restore` that failed or was killed left a mix of old and new files.
 - [repeated-standby-add](bug-repeated-standby-add.md): A repeated `standby add` listed two hosts at one address.
 - [replacement-standby-stays-lost](bug-replacement-standby-stays-lost.md): A standby that replaced a failed host stayed `ledger_lost` after that host was removed.
