@@ -522,12 +522,13 @@ final class Limiter {
         account.addSnapshotEntries(entries);
     }
 
-    /** Omits the marks of pending charges. An old disk could lose those unnoticed, after another host's refund. */
+    /** Omits the subjects of pending charges. A restart could lose those unnoticed, after another host has relied on them. */
     synchronized void addExportEntries(List<LedgerEntry> entries) {
         int startIndex = entries.size();
         account.addSnapshotEntries(entries);
         entries.subList(startIndex, entries.size())
-                .removeIf(entry -> RecentCharges.isMark(entry) && pendingSubjects.contains(entry.subject()));
+                .removeIf(entry -> (entry.type() == EntryType.GUESS || RecentCharges.isMark(entry))
+                        && pendingSubjects.contains(entry.subject()));
     }
 
     synchronized Status getStatus() {

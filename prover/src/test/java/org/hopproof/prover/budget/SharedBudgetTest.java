@@ -156,6 +156,16 @@ class SharedBudgetTest extends BudgetTestBase {
     }
 
     @Test
+    void pendingChargeDoesNotMakeItsSubjectFreeAtTheOtherHost() {
+        fixture.isLogAvailable = false;
+        fixture.sendQuestion(QUERIER, CHARGEABLE[0]);
+        exchangeLedgersTwice();
+
+        assertThat(standby.sendQuestion(QUERIER, CHARGEABLE[0]).isAnswered()).isTrue();
+        assertThat(standby.getSpentChargeCount()).isEqualTo(1);
+    }
+
+    @Test
     void chargeThatAwaitsItsOwnCheckpointIsRefundedOnce() {
         standby.sendQuestion(QUERIER, CHARGEABLE[1]);
         standby.isLogAvailable = false;
