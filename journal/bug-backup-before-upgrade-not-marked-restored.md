@@ -5,7 +5,7 @@ A model found both by testing the [check for a disk from before the upgrade](bug
 - **Symptom.** After an exclusion, the restored committer waited for a host that no longer existed. Without one, it counted as in sync, so its next `policy set` omitted the replica revision and lost to earlier customers that had it.
 - **Cause.** Such a backup has an empty in-sync set, which `restore` did not mark.
 - **Fix.** `restore` marks an empty set if the backup lists a standby. The committer fills it with the listed hosts, and treats it as its own backup of 0.4.0.
-- **Cost.** That committer is `catching_up` until the other hosts reply or are removed, also without an exclusion. With three hosts and an exclusion since, it needs `policy set`.
+- **Cost.** That committer is `catching_up` until the other hosts reply or are removed, also without an exclusion. After a takeover and an exclusion, it needs `policy set`.
 - **Regression**, found by a model on real processes at 863cd0c4. The backup does not record its host's role, so a lagging standby's counted as the committer's once that host had taken over, and dropped a customer.
-  Two hosts exchange their roles at each step of the fence, so the role now follows from the fence of the backup's last change. With three hosts it counts as a standby's.
+  The role now [follows from the log's history](bug-old-backup-has-outdated-fence.md).
 - **Tests.** `RestoredCommitterTest.backupFromBeforeTheUpgrade…`, `laggingBackupFromBeforeTheUpgrade…` and `policyAfterARestoreFromBeforeTheUpgrade…`.

@@ -7,4 +7,4 @@ A model found it on real processes at 7a580e76. Release 0.3.0 moves the network.
   reads the history if the fence has risen by more than 2, and reads it again if the fence rises meanwhile. If every replica lacks a block, it assumes an exclusion.
 - **Rejected.** Trusting any committer's backup would include that of a deposed one. Fetching from the other hosts would give the customers to any holder of the network's key, such as a removed host.
 - **Cost.** Such a move replays the whole log once, as after a second admission; not measured. A change of customers after the backup is [lost unnoticed](bug-old-disk-drops-customers.md) also after two starts, which used to stop the move by chance.
-- **Tests.** `MoveDataLossTest.moveWithoutTheFormerKeyProceedsAfterTwoStartsOfTheCommitter`, `.moveWithoutTheFormerKeyFindsAnExclusion…` and `…AssumesAnExclusionIfTheHistoryIsLost`.
+- **Tests.** `MoveDataLossTest.moveWithoutTheFormerKeyProceedsAfterTwoStartsOfTheCommitter`, `…AfterRealStarts…`, `.moveWithoutTheFormerKeyFindsAnExclusion…` and `…AssumesAnExclusionIfTheHistoryIsLost`.

@@ -42,6 +42,9 @@ final class InSyncTracker {
     private boolean isReadingHistory;
     private boolean hasSeenLog;
 
+    /** The fence of a restored backup of version 0.3.0, until the log's history shows whether it is the committer's. */
+    private @Nullable Integer unknownRoleFence;
+
     /** The root of a commitment with a whole list of customers, which supersedes the changes that this host may lack. */
     private byte @Nullable [] replacementRoot;
 
@@ -91,6 +94,7 @@ final class InSyncTracker {
         if (!isCommitter || isMoveRequested || logged.isOutdated(network)) {
             set = set.withRestored(false);
         }
+        set = pollBackupRole(set, logged, round);
         boolean isInSync = set.includesHost(round.host(), logged.getFence(), isCommitter);
         isReadingHistory = false;
         if (!isCommitter) {
@@ -122,13 +126,32 @@ final class InSyncTracker {
             return set;
         }
         InSyncSet unmarked = set.withRestored(false);
-        // Two hosts exchange their roles at each step of the fence. With three, the fence does not show the earlier
-        // role.
-        boolean wasCommitter = listHosts().size() == 2 && (logged.getFence() - set.fence()) % 2 == 0;
-        return logged.listStandbys().isEmpty()
-                        || listHosts().stream().noneMatch(host -> host.equals(logged.findCommitter()))
-                ? unmarked
-                : unmarked.addHosts(listHosts()).recordRole(wasCommitter).withRestored(true);
+        if (logged.listStandbys().isEmpty()
+                || listHosts().stream().noneMatch(host -> host.equals(logged.findCommitter()))) {
+            return unmarked;
+        }
+        if (logged.getFence() - set.fence() >= FenceRaiser.EXCLUSION_INCREMENT) {
+            unknownRoleFence = set.fence();
+        }
+        return unmarked.addHosts(listHosts()).withRestored(true);
+    }
+
+    /**
+     * Counts a backup without a role as the committer's only if no takeover has followed its fence. The fence's parity
+     * cannot show the role, because version 0.3.0 adopts a takeover's secrets without its fence.
+     */
+    private InSyncSet pollBackupRole(InSyncSet set, LoggedNetwork logged, Round round) {
+        if (unknownRoleFence == null || !set.isRestored()) {
+            unknownRoleFence = null;
+            return set;
+        }
+        NetworkHistory history = historyReader.pollHistory(logged, round, logged.getFence());
+        if (history == null) {
+            return set;
+        }
+        boolean wasCommitter = history.takeoverFence() <= unknownRoleFence;
+        unknownRoleFence = null;
+        return set.withRestored(false).recordRole(wasCommitter).withRestored(wasCommitter);
     }
 
     /** Returns the set with which a committer starts. It is invalid if the log shows that the disk is an old one. */
@@ -138,7 +161,7 @@ final class InSyncTracker {
                 && !(set.hosts().isEmpty() && logged.listStandbys().isEmpty())) {
             // A standby may have been excluded before its backup.
             return invalidateSet(
-                    set.withRestored(set.isRestored() && set.wasCommitter()),
+                    set.withRestored(set.isRestored() && (set.wasCommitter() || unknownRoleFence != null)),
                     logged.getFence() - FenceRaiser.EXCLUSION_INCREMENT + 1);
         }
         // A host that was excluded before the backup cannot show that it is current.
@@ -224,7 +247,10 @@ final class InSyncTracker {
         // As on a network's only host, a restore stands for the operator's statement that no change followed the
         // backup. An unreachable host may be in sync and disprove that, so the operator must remove it first.
         return search.pollResult(logged, round) == Result.FOUND
-                || (set.isRestored() && set.hosts().contains(round.host()) && search.hasAllReplies());
+                || (set.isRestored()
+                        && unknownRoleFence == null
+                        && set.hosts().contains(round.host())
+                        && search.hasAllReplies());
     }
 
     /** Merges the copies of the hosts that a move stops, and returns whether this host has their changes. */

@@ -91,8 +91,16 @@ public final class SettingsCoordinator {
         SharedSettings known;
         synchronized (this) {
             budgets = newBudgets;
-            unverifiableAsns = revokedAsns;
             Set<Integer> moving = Set.copyOf(movingAsns);
+            unverifiableAsns = Stream.concat(
+                            revokedAsns.stream(),
+                            provers.stream()
+                                    .map(Prover::getNetwork)
+                                    .filter(network -> moving.contains(network.asn())
+                                            || network.inSyncSet().isRestored())
+                                    .filter(network -> mayHaveLegacyPartner(network, directory))
+                                    .map(StoredNetwork::asn))
+                    .toList();
             movingNetworks = provers.stream()
                     .map(Prover::getNetwork)
                     .filter(network -> moving.contains(network.asn()))
@@ -112,6 +120,12 @@ public final class SettingsCoordinator {
         if (known != null) {
             startCheckpoints(known);
         }
+    }
+
+    /** Returns whether another host of {@code network} may run version 0.3.0, whose changes the log does not show. */
+    private static boolean mayHaveLegacyPartner(StoredNetwork network, Directory directory) {
+        return !network.history().hasCurrentPartners()
+                && BudgetOpener.listHosts(directory, network.asn()).size() > 1;
     }
 
     /** Reads those of the network's hosts in the log, and in the store, which may list one that was removed since. */

@@ -141,6 +141,33 @@ class MoveDataLossTest extends StandbyTestBase {
         waitUntilMoved(withCustomers());
     }
 
+    @Test
+    void moveWithoutTheFormerKeyProceedsAfterRealStartsOfTheCommitter() throws IOException {
+        Files.delete(moved.dataDirectory.resolve(MoveFile.FILE_NAME));
+        int attemptCount = 1;
+        // On a loaded machine a start can really exclude the standby.
+        while (!backUpAndRestartWithoutExclusion()) {
+            assertThat(attemptCount++).as("attempts that ended in an exclusion").isLessThan(10);
+            second.start();
+            first.start();
+            waitUntilReplicated();
+        }
+        moved.start();
+
+        waitUntilMoved(withCustomers());
+    }
+
+    /** Stops both hosts after two starts of the committer, and returns whether each has raised the fence by only 2. */
+    private boolean backUpAndRestartWithoutExclusion() throws IOException {
+        StoredNetwork backup = first.getProver(1).getNetwork();
+        updateStore(moved, network -> backup);
+        restartCommitter(2);
+        first.stop();
+        second.stop();
+        return getLoggedFence() == backup.inSyncSet().fence() + 2 * InSyncSet.MAX_FENCE_LAG
+                && backup.inSyncSet().excludedHosts().isEmpty();
+    }
+
     @ParameterizedTest
     @ValueSource(ints = {0, 2})
     void moveWithoutTheFormerKeyFindsAnExclusionBetweenStarts(int earlierStartCount) throws IOException {

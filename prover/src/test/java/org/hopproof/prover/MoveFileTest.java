@@ -32,6 +32,7 @@ import org.hopproof.prover.store.NodeStore;
 import org.hopproof.prover.store.StoredNetwork;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class MoveFileTest extends StandbyTestBase {
@@ -181,25 +182,75 @@ class MoveFileTest extends StandbyTestBase {
         }
     }
 
-    /** The log shows each change of a current host, and none of a host of version 0.3.0. */
-    @ParameterizedTest
-    @ValueSource(booleans = {true, false})
-    void unreachableHostMakesTheSettingsLostUnlessItIsUpgraded(boolean isUpgraded) throws IOException {
-        waitUntil(() -> second.getProver(1).getNetwork().history().hasCurrentPartners());
+    /** Stops both hosts, and returns one that has the second one's store and current settings. */
+    private TestHost prepareMoveWithoutHosts(boolean hasCurrentPartners) throws IOException {
         TestHost moved = prepareMove();
-        updateStore(moved, network -> second.getProver(1).getNetwork());
+        StoredNetwork network = second.getProver(1).getNetwork();
         first.stop();
         second.stop();
+        updateStore(moved, unused -> network.withHistory(network.history().withCurrentPartners(hasCurrentPartners)));
         // The second host's rejoin has marked these settings as lost.
         Files.delete(moved.dataDirectory.resolve(SharedSettings.FILE_NAME));
-        if (!isUpgraded) {
-            downgradeStore(moved);
+        return moved;
+    }
+
+    /** The log shows each change of a current host, and none of a host of version 0.3.0. */
+    @ParameterizedTest
+    @CsvSource({"true, true", "true, false", "false, true", "false, false"})
+    void unreachableHostMakesTheSettingsLostUnlessItIsUpgraded(boolean isUpgraded, boolean hasFormerKey)
+            throws IOException {
+        TestHost moved = prepareMoveWithoutHosts(isUpgraded);
+        if (!hasFormerKey) {
+            Files.delete(moved.dataDirectory.resolve(MoveFile.FILE_NAME));
         }
 
         MoveFile.fetchLastChanges(moved.dataDirectory, Environment.SYSTEM);
+        configureReplication(moved);
+        moved.start();
 
         assertThat(new SharedSettings(moved.dataDirectory, Clock.SYSTEM).isLost(1))
                 .isEqualTo(!isUpgraded);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void restoreMakesTheSettingsLostUnlessTheStandbyIsUpgraded(boolean isUpgraded) throws IOException {
+        first.stop();
+        second.stop();
+        updateStore(
+                first,
+                network -> network.withHistory(network.history().withCurrentPartners(isUpgraded))
+                        .withInSyncSet(network.inSyncSet().markRestored(network.secrets())));
+
+        first.start();
+
+        assertThat(first.replication.sharedSettings().isLost(1)).isEqualTo(!isUpgraded);
+    }
+
+    @Test
+    void unreachableHostDoesNotSuspendAModeFromBeforeTheEndOfTheMove() throws Exception {
+        TestHost moved = prepareMoveWithoutHosts(false);
+        SharedSettings settings = new SharedSettings(moved.dataDirectory, Clock.SYSTEM);
+        settings.changeValues(1, Set.of("mode"), values -> values.put("mode", "enforce"));
+
+        try (NodeStore store = NodeStore.open(moved.dataDirectory)) {
+            MoveFile.fetchFinalSettings(
+                    second.replication.identity(), store.loadNetworks(), Transport.Interceptor.NONE, settings);
+        }
+
+        assertThat(settings.isLost(1)).isFalse();
+    }
+
+    @Test
+    void standbyThatTheLogDoesNotBindLeavesTheSettingsCurrent() throws IOException {
+        TestHost moved = prepareMoveWithoutHosts(false);
+        fixture.log.rollBack(logWithoutStandby);
+
+        MoveFile.fetchLastChanges(moved.dataDirectory, Environment.SYSTEM);
+        configureReplication(moved);
+        moved.start();
+
+        assertThat(moved.replication.sharedSettings().isLost(1)).isFalse();
     }
 
     @Test

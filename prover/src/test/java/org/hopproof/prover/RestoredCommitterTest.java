@@ -11,8 +11,10 @@ import org.hopproof.net.FileTrees;
 import org.hopproof.net.KnownIssue;
 import org.hopproof.prover.ProverFixture.TestHost;
 import org.hopproof.prover.store.Access;
+import org.hopproof.prover.store.InSyncSet;
 import org.hopproof.prover.store.NodeStore;
 import org.hopproof.prover.store.SecretsRequest;
+import org.hopproof.prover.store.StoredNetwork;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -144,11 +146,18 @@ class RestoredCommitterTest extends StandbyTestBase {
         return backup;
     }
 
-    @Test
-    void laggingBackupFromBeforeTheUpgradeIsNotTrustedAfterItsHostsTakeover() throws IOException {
+    /** Version 0.3.0 adopts the secrets of a takeover without its fence, which is then {@code fenceLag} too low. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void laggingBackupFromBeforeTheUpgradeIsNotTrustedAfterItsHostsTakeover(int fenceLag) throws IOException {
         addCustomer(first, 5).join();
         downgradeStore(second);
         Path backup = copyDisk(second);
+        try (NodeStore store = NodeStore.open(backup)) {
+            StoredNetwork network = store.loadNetwork(1);
+            store.saveNetworks(List.of(network.withInSyncSet(
+                    InSyncSet.createEmpty(network.inSyncSet().fence() - fenceLag))));
+        }
         waitUntilReplicated();
         addCustomer(first, 6).join();
         submitRequest(second, SecretsRequest.replaceCredential(Access.ROUTER, "router"));
@@ -156,6 +165,7 @@ class RestoredCommitterTest extends StandbyTestBase {
         copySecrets(second, backup);
         excludeHost(first);
         restoreBackup(second, backup);
+        waitUntil(() -> !second.getProver(1).getNetwork().inSyncSet().isRestored());
         submitRequest(second, SecretsRequest.removeHost(first.fingerprint));
         waitUntil(() -> !getLogged().isHostedBy(first.fingerprint));
         // A start searches at once, and a running host only after a delay.

@@ -31,6 +31,7 @@ public final class HistoryReplay {
     private final DirectoryEditor editor;
     private final Map<NetworkKey, KeyChain> chains = new HashMap<>();
     private final Map<Integer, Integer> exclusionFences = new HashMap<>();
+    private final Map<Integer, Integer> takeoverFences = new HashMap<>();
 
     /** The replay ends at the head of {@code targetDirectory}. */
     public HistoryReplay(Directory targetDirectory, Set<Integer> asns) {
@@ -65,10 +66,19 @@ public final class HistoryReplay {
 
     private void applyBlock(Block block) {
         Map<Integer, Integer> takeoverCounts = new HashMap<>();
+        Map<Integer, Integer> formerCommitterIndices = new HashMap<>();
         editor.applyBlock(block.toDelta(), (position, operation, key) -> {
             recordOperation(operation);
             if (operation instanceof HostOperation.TakeOver takeover && asns.contains(takeover.asn())) {
                 takeoverCounts.merge(takeover.asn(), 1, Integer::sum);
+                formerCommitterIndices.putIfAbsent(
+                        takeover.asn(),
+                        editor.getNetwork(takeover.asn()).slots().getCommitterIndex());
+            }
+        });
+        formerCommitterIndices.forEach((asn, hostIndex) -> {
+            if (hostIndex != editor.getNetwork(asn).slots().getCommitterIndex()) {
+                takeoverFences.put(asn, editor.getNetwork(asn).slots().fence());
             }
         });
         takeoverCounts.forEach((asn, count) -> {
@@ -117,7 +127,8 @@ public final class HistoryReplay {
                                 chain.revokedCommitter,
                                 Set.copyOf(chain.sequences),
                                 network.slots().fence(),
-                                exclusionFences.getOrDefault(asn, 0)));
+                                exclusionFences.getOrDefault(asn, 0),
+                                takeoverFences.getOrDefault(asn, 0)));
             }
         }
         return histories;

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param fence the member's fence at the end of this history
  * @param exclusionFence its fence after the last block with more than one round trip of {@link Commands#raiseFence}, by
  *     which a committer excludes a standby; or 0
+ * @param takeoverFence its fence after the last block whose takeovers have left it with another committer, or 0
  */
 public record NetworkHistory(
         int admissionRevision,
@@ -22,4 +23,5 @@ public record NetworkHistory(
         @Nullable Fingerprint revokedCommitter,
         Set<Long> sequences,
         int fence,
-        int exclusionFence) {}
+        int exclusionFence,
+        int takeoverFence) {}

@@ -104,6 +104,10 @@ public final class MoveFile {
             SharedSettings settings,
             PartnerCall call)
             throws IOException, InterruptedException {
+        List<StoredNetwork> unverified = networks.stream()
+                .filter(network ->
+                        settings.isLost(network.asn()) && !network.history().hasCurrentPartners())
+                .toList();
         Set<Integer> lostAsns = new HashSet<>();
         try (Transport transport = new Transport("move", 1, interceptor)) {
             for (HostRecord partner : listPartners(networks, identity)) {
@@ -114,10 +118,8 @@ public final class MoveFile {
                             "the move cannot fetch the last changes of the host at {}: {}",
                             partner.address(),
                             RpcException.from(e).getMessage());
-                    // The log does not show the changes of a host of version 0.3.0.
-                    selectShared(networks, identity, partner).stream()
-                            .filter(network -> !network.history().hasCurrentPartners())
-                            .forEach(network -> lostAsns.add(network.asn()));
+                    // This host may run version 0.3.0, so the reply of another one must not end an existing loss.
+                    selectShared(unverified, identity, partner).forEach(network -> lostAsns.add(network.asn()));
                 }
             }
         }
