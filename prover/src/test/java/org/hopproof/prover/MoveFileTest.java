@@ -24,6 +24,7 @@ import org.hopproof.log.wire.RpcServer;
 import org.hopproof.net.Clock;
 import org.hopproof.net.Environment;
 import org.hopproof.net.FileTrees;
+import org.hopproof.net.KnownIssue;
 import org.hopproof.net.Transport;
 import org.hopproof.prover.ProverFixture.TestHost;
 import org.hopproof.prover.replication.MoveFile;
@@ -239,6 +240,26 @@ class MoveFileTest extends StandbyTestBase {
         }
 
         assertThat(settings.isLost(1)).isFalse();
+    }
+
+    /** The new host cannot tell this from the previous test. As on version 0.3.0, the log shows nothing of the change. */
+    @Test
+    @KnownIssue
+    void laterModeOfAnUnreachableHostIsNotLostUnnoticed() throws Exception {
+        TestHost moved = prepareMoveWithoutHosts(false);
+        SharedSettings settings = new SharedSettings(moved.dataDirectory, Clock.SYSTEM);
+        settings.changeValues(1, Set.of("mode"), values -> values.put("mode", "enforce"));
+        new SharedSettings(first.dataDirectory, Clock.SYSTEM)
+                .changeValues(1, Set.of("mode"), values -> values.put("mode", "report_only"));
+
+        try (NodeStore store = NodeStore.open(moved.dataDirectory)) {
+            MoveFile.fetchFinalSettings(
+                    second.replication.identity(), store.loadNetworks(), Transport.Interceptor.NONE, settings);
+        }
+
+        assertThat(settings.isLost(1)
+                        || "report_only".equals(settings.getValues(1).get("mode")))
+                .isTrue();
     }
 
     @Test
