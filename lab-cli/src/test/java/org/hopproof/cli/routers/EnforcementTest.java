@@ -241,7 +241,7 @@ class EnforcementTest extends BorderNetworkTestBase {
                 + " bgp_large_community.add((64510, 9234, 0)); bgp_large_community.add((64510, 9236, 9));"
                 + " bgp_large_community.add((64510, 0xE8000000, 1)); bgp_large_community.add((64510, 0xE9FFFFFF, 1));"
                 + " bgp_large_community.add((64510, 0xEA000000, 1)); bgp_large_community.add((64510, 0xEBFFFFFF, 1));"
-                + " bgp_large_community.add((64510, 7910, 1));"
+                + " bgp_large_community.add((64510, 7910, 1)); bgp_community.add((65535, 7908));"
                 + " bgp_large_community.add((64500, 1, 2));";
         List<String> prefixes = createPrefixes();
         announce(prefixes, 0, PEER, "64501 64500", forgeries);

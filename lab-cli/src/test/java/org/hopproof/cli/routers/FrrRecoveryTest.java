@@ -175,6 +175,80 @@ class FrrRecoveryTest extends BorderNetworkTestBase {
         }
     }
 
+    /** The sessions to router 1 and to the node call the same map, which deletes the tokens of an originated route. */
+    @Test
+    void sendsAnAggregateWithoutAnAsSetOverIbgpWithoutLinkTokens() throws IOException {
+        checkAggregateLacksTokens("10.205", "as-set");
+    }
+
+    @Test
+    void sendsAnAggregateWithAnEmptyPathOverIbgpWithoutLinkTokens() throws IOException {
+        configureRouter(0, "route-map EMPTY-PATH permit 10", "set as-path exclude 64501 64500");
+        checkAggregateLacksTokens("10.206", "as-set route-map EMPTY-PATH");
+    }
+
+    /** {@code ipv4Start} is the first 16 bits of the aggregate. */
+    private void checkAggregateLacksTokens(String ipv4Start, String options) throws IOException {
+        String aggregate = ipv4Start + ".0.0/16";
+        announce(
+                List.of(ipv4Start + ".1.0/24"),
+                0,
+                PEER,
+                "64501 64500",
+                "bgp_large_community.add((64501, 0xE9000000, 1));");
+        configureAggregates(List.of(aggregate), options);
+        try {
+            expected.put(aggregate + " at 1", "internal");
+            checkRoutes();
+            for (BorderNetwork network : networks) {
+                FrrRouter router = (FrrRouter) network.routers.get(1);
+                assertThat(router.namespace.runScript(router.formatShellScript("show bgp ipv4 unicast " + aggregate)))
+                        .contains("64510:9234:4")
+                        .doesNotContain("64501:3909091328:1");
+            }
+        } finally {
+            configureRouter(0, "router bgp 64510", "address-family ipv4 unicast", "no aggregate-address " + aggregate);
+        }
+    }
+
+    /** The route inside it has a forged mark of a rejection. */
+    @Test
+    void keepsTheLocalAsCommunityOfAnAggregateWithoutARejection() throws IOException {
+        String aggregate = "10.207.0.0/16";
+        configureRouter(0, "route-map LOCAL-FIRST permit 10", "set community local-AS additive", "on-match next");
+        configureRouter(0, "route-map LOCAL-FIRST permit 20", "call HOPPROOF-AGGREGATE");
+        configureAggregates(List.of(aggregate), "as-set route-map LOCAL-FIRST");
+        announce(List.of("10.207.1.0/24"), 0, PEER, "64501 64500", "bgp_community.add((65535, 7908));");
+        expected.put(aggregate + " at 1", "internal");
+        checkRoutes();
+        checkLocalAsCommunity(aggregate);
+    }
+
+    @Test
+    void keepsALocalAsCommunityThatIsSetAfterTheCallDuringARejection() throws IOException {
+        String aggregate = "10.208.0.0/16";
+        configureRouter(0, "route-map LOCAL-LAST permit 10", "call HOPPROOF-AGGREGATE", "on-match next");
+        configureRouter(0, "route-map LOCAL-LAST permit 20", "set community local-AS additive");
+        configureAggregates(List.of(aggregate), "as-set route-map LOCAL-LAST");
+        List<String> leakedPrefixes = List.of("10.208.2.0/24");
+        announce(List.of("10.208.1.0/24"), 0, PEER, "64501 64500");
+        announce(leakedPrefixes, 0, CUSTOMER, LEAK);
+        sendAnnouncements();
+        waitForNodeRoutes(leakedPrefixes);
+        expectNoRoute(leakedPrefixes);
+        expected.put(aggregate + " at 1", "internal");
+        waitForExpectedState();
+        checkLocalAsCommunity(aggregate);
+    }
+
+    private void checkLocalAsCommunity(String aggregate) throws IOException {
+        for (BorderNetwork network : networks) {
+            FrrRouter router = (FrrRouter) network.routers.get(0);
+            router.namespace.waitForOutput(
+                    router.formatShellScript("show bgp ipv4 unicast " + aggregate), "Community: local-?AS\n");
+        }
+    }
+
     @Test
     void recognizesAnAsSetAggregateWithoutItsRouteMapThatCoversAnotherRoutersAggregate() throws IOException {
         String innerAggregate = "10.202.0.0/20";

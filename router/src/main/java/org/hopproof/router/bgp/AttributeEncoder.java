@@ -76,17 +76,14 @@ final class AttributeEncoder {
     boolean isOwnAggregate(PathAttributes attributes, Update route) {
         return RouterCommunities.hasProperty(route, asn, RouterCommunities.AGGREGATE_PROPERTY)
                 || RouterCommunities.hasProperty(route, asn, RouterCommunities.EXPORTED_AGGREGATE_PROPERTY)
-                || hasOwnAggregator(attributes, route, RouterCommunities.ORIGINATED_PROPERTY);
+                || (attributes.contains(AttributeType.AGGREGATOR)
+                        && RouterCommunities.hasProperty(route, asn, RouterCommunities.ORIGINATED_PROPERTY));
     }
 
     /** Returns whether {@code route} is an aggregate of routes with the next hop "::", or a neighbor's forgery of one. */
     boolean mayBeOwnAggregate(PathAttributes attributes, Update route) {
-        return hasOwnAggregator(attributes, route, RouterCommunities.NO_NEXT_HOP_PROPERTY);
-    }
-
-    private boolean hasOwnAggregator(PathAttributes attributes, Update route, int requiredProperty) {
         return attributes.contains(AttributeType.AGGREGATOR)
-                && RouterCommunities.hasProperty(route, asn, requiredProperty)
+                && RouterCommunities.hasProperty(route, asn, RouterCommunities.NO_NEXT_HOP_PROPERTY)
                 && attributes.getValue(AttributeType.AGGREGATOR, value).readInt() == asn;
     }
 

@@ -137,6 +137,7 @@ final class BgpBatch extends MessageBatch {
         boolean lacksImportToken = !hasImportToken
                 && isExternal
                 && route.role != Role.ROUTE_SERVER
+                && !parser.hasConfederationSegment()
                 && !AttributeEncoder.isReflected(parser.getAttributes());
         int position = -1;
         boolean isMultiprotocol = false;

@@ -141,6 +141,34 @@ class AggregateTest extends BgpSessionTestBase {
     }
 
     @Test
+    void anAggregateWithAForeignAggregatorKeepsItsLeak() {
+        String aggregate = encodeUpdate(
+                "",
+                ORIGIN
+                        + encodeAttribute(0x40, 2, encodeSegment(1, 7, 8))
+                        + encodeAttribute(0x40, 3, "c0000008")
+                        + encodeAttribute(0xC0, 7, encodeInts(64999, 0x0A000001))
+                        + ORIGINATED,
+                encodeInts(1) + COVERING_PREFIX);
+        assertThat(exchange(router, aggregate + LEAK)).isEmpty();
+        assertThat(state.getStatus().inheritingAggregate()).isEqualTo("192.0.0.0/16");
+    }
+
+    /** FRR deletes the link tokens of a route with an AS_SET toward another member. */
+    @Test
+    void anotherMembersRouteIsNotCountedAsLackingALinkToken() {
+        String nextHop = encodeAttribute(0x40, 3, "0a000002");
+        String path = encodeSegment(2, 7) + encodeSegment(1, 8);
+        String memberAttributes = ORIGIN + encodeAttribute(0x40, 2, encodeSegment(3, 65002) + path) + nextHop;
+        exchange(router, encodeUpdate("", memberAttributes, encodeInts(1) + COVERING_PREFIX));
+        assertThat(state.getStatus().missingTokenCount()).isZero();
+
+        String externalAttributes = ORIGIN + encodeAttribute(0x40, 2, path) + nextHop;
+        exchange(router, encodeUpdate("", externalAttributes, encodeInts(2) + COVERING_PREFIX));
+        assertThat(state.getStatus().missingTokenCount()).isOne();
+    }
+
+    @Test
     void anAggregateThatInheritsAnotherRoutersMarkKeepsItsLeak() {
         String communities = encodeCommunities(ASN, 7909, 8, ASN, 7909, 11);
         assertThat(exchange(router, encodeAggregate(1, COVERING_PREFIX, communities) + LEAK))
