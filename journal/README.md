@@ -108,6 +108,7 @@ the [manual](../docs/README.md) describes the present.
 - [aggregate-discloses-tokens](bug-aggregate-discloses-tokens.md): An FRR `as-set` aggregate disclosed the link tokens of every route inside it.
 - [aggregate-exceeds-update](bug-aggregate-exceeds-update.md): An FRR `as-set` aggregate over 180 neighbors' routes no longer fit into an UPDATE.
 - [aggregate-exemption](bug-aggregate-exemption.md): One leak briefly withdrew an `as-set` aggregate whose own map replaces only its large communities.
+- [aggregate-loses-local-as](bug-aggregate-loses-local-as.md): A rejection made FRR announce an aggregate whose own map set `local-AS` (partly open).
 - [aggregate-map-added-later](bug-aggregate-map-added-later.md): An `as-set` aggregate keeps its leaks if it gets a map that replaces its communities during a session.
 - [aggregate-map-called-last](bug-aggregate-map-called-last.md): Following the advice to call `HOPPROOF-AGGREGATE` last could let one leak withdraw the aggregate.
 - [aggregate-with-cleared-communities](bug-aggregate-with-cleared-communities.md): An `as-set` aggregate whose own map has `set community none` keeps its leaks.
@@ -163,6 +164,7 @@ the [manual](../docs/README.md) describes the present.
 - [confederation-alternative](bug-confederation-alternative.md): In a confederation, another member's route was returned as the router's own eBGP route.
 - [confederation-loop](bug-confederation-loop.md): In a confederation, two routers forwarded a prefix with a leak to each other.
 - [confederation-rejection-gap](bug-confederation-rejection-gap.md): In a confederation, a rejection did not wait for the valid route of another member's router.
+- [confederation-token-warning](bug-confederation-token-warning.md): A route with an AS_SET raised a false warning of missing link tokens in a confederation.
 - [connect-error-cause](bug-connect-error-cause.md): A missing route to the node was reported as `ClosedChannelException`.
 - [crash-during-exclusion-stops-third-host](bug-crash-during-exclusion-stops-third-host.md): A committer that died while it excluded one standby stopped the other too.
 - [crlf-lookahead](bug-crlf-lookahead.md): A truncated JSON line with CRLF aborted a whole batch, and a valid CRLF file could fail.
@@ -192,6 +194,7 @@ the [manual](../docs/README.md) describes the present.
 - [eased-tests](bug-eased-tests.md): Several tests had been eased when the code that they cover was rewritten.
 - [empty-configuration](bug-empty-configuration.md): An empty `node.toml` loaded as the defaults, which dropped its privacy limits.
 - [empty-list-argument](bug-empty-list-argument.md): `policy set --providers ""`, as from an unset shell variable, emptied the list.
+- [empty-path-aggregate-tokens](bug-empty-path-aggregate-tokens.md): An aggregate whose own map emptied its AS path disclosed the link tokens of its routes.
 - [empty-table-cell](bug-empty-table-cell.md): A tab-separated table row with an empty metric or preference lost its first AS, so a leak was `valid`.
 - [empty-value-loads-default](bug-empty-value-loads-default.md): An empty string in place of a number loaded as the setting's default, which dropped a privacy limit.
 - [enforce-precedes-route](bug-enforce-precedes-route.md): The switch from report-only to enforce sent rejections before another router's valid routes.
@@ -217,6 +220,7 @@ the [manual](../docs/README.md) describes the present.
 - [forced-recovery-damaged-block](bug-forced-recovery-damaged-block.md): A forced recovery from `history.log` dropped every block after a damaged one.
 - [forced-recovery-history](bug-forced-recovery-history.md): `force-recovery` erased the whole history if that was longer than the readable `raft.wal`.
 - [forced-term-from-history](bug-forced-term-from-history.md): A forced recovery from `history.log` alone could be replaced by a stale replica's log.
+- [forged-rejection-mark](bug-forged-rejection-mark.md): A neighbor's community `65535:7908` made FRR announce a `local-AS` aggregate.
 - [former-neighbors-leave-bundle](bug-former-neighbors-leave-bundle.md): Switching sealing off and on dropped former neighbors from the bundle.
 - [frr-graceful-restart](bug-frr-graceful-restart.md): FRR's graceful restart can keep a withdrawn leak in the kernel, or defer route selection for 360 s (open).
 - [frr-lost-routes](bug-frr-lost-routes.md): A burst of leaks, or a graceful restart, made FRR lose valid routes.
@@ -227,6 +231,7 @@ the [manual](../docs/README.md) describes the present.
 - [healthy-host-called-unreachable](bug-healthy-host-called-unreachable.md): Concurrent changes of customers were refused because a healthy host was "unreachable".
 - [heap-shares-exceed-heap](bug-heap-shares-exceed-heap.md): The limits of a node's large tables added up to more than its heap.
 - [host-key-rotation-drops-changes](bug-host-key-rotation-drops-changes.md): Rotating one host's key dropped the changes that its partner had acknowledged meanwhile.
+- [http-uses-first-address](bug-http-uses-first-address.md): An IPv6-only node never reaches an ASPA source whose name also has an IPv4 address.
 - [incident-save-limit](bug-incident-save-limit.md): At most 500 incidents a second were saved, so a crash lost incidents that had been listed.
 - [inherited-prefix](bug-inherited-prefix.md): A route in the output of Junos or BIRD could be reported under the previous route's prefix.
 - [init-advises-deleting-node](bug-init-advises-deleting-node.md): `init` advised deleting a complete node whose data was in another directory.
@@ -255,6 +260,7 @@ the [manual](../docs/README.md) describes the present.
 - [leak-covers-node-address](bug-leak-covers-node-address.md): A leak of the node's own subnet cut the router off from its node, and so ended enforcement.
 - [leaker-next-hop-behind-tunnel](bug-leaker-next-hop-behind-tunnel.md): Behind a TCP forwarder, an IPv6 leak with an off-link next hop stayed in use in FRR.
 - [light-loss-suspends-datagrams](bug-light-loss-suspends-datagrams.md): At 5% loss, relays gave up UDP and its parity, and five times as many questions timed out.
+- [link-local-aggregate-verified](bug-link-local-aggregate-verified.md): An aggregate without `HOPPROOF-AGGREGATE` is rejected if its only route is a leak with the next hop `::` (open).
 - [live-answer-hides-peer-key](bug-live-answer-hides-peer-key.md): A cached live answer kept sealed answers from proving a peering while a peer's node was down.
 - [log-commands-test-races-election](bug-log-commands-test-races-election.md): `LogCommandsTest` failed if its single sync fell into the election after `log replace`.
 - [log-sync-gap](bug-log-sync-gap.md): On 2 cores a node once had no log sync for 30 s, and the cause is unknown.
@@ -271,7 +277,9 @@ the [manual](../docs/README.md) describes the present.
 - [missing-history-blocks-network](bug-missing-history-blocks-network.md): On a log that had lost a block, a readmitted network never started, and a queued request never ran.
 - [move-after-customer-changes](bug-move-after-customer-changes.md): A `move` ended in `commitment_lost` after two changes of customers at the other host.
 - [move-after-revocation-trusts-backup](bug-move-after-revocation-trusts-backup.md): After a revocation, a `move` with an old backup refilled the budget and brought back outdated enforcement settings.
+- [move-distrusts-unused-invitation](bug-move-distrusts-unused-invitation.md): A `move` turned enforcement off if the backup listed a standby that had never joined.
 - [move-drops-old-standby-settings](bug-move-drops-old-standby-settings.md): A `move` silently dropped the enforcement settings that a standby of 0.3.0 had acknowledged.
+- [move-end-suspends-mode](bug-move-end-suspends-mode.md): The end of a move suspended an acknowledged `enforcement mode` if a standby of 0.3.0 was lost.
 - [move-evicts-current-hosts](bug-move-evicts-current-hosts.md): `move` from an outdated backup stopped the only hosts that had the commitment.
 - [move-ignores-unreachable-old-standby](bug-move-ignores-unreachable-old-standby.md): A `move` silently dropped the enforcement mode of a standby of 0.3.0 that it could not reach.
 - [move-outdates-backup](bug-move-outdates-backup.md): A `move` of a network with standbys outdated the backup that it was made from.
@@ -289,6 +297,7 @@ the [manual](../docs/README.md) describes the present.
 - [newer-backup-cancels-move](bug-newer-backup-cancels-move.md): The newer backup for a `commitment_lost` move cancelled the move.
 - [newer-network-backup-drops-limits](bug-newer-network-backup-drops-limits.md): A second `restore --replace` on a shared host gave another result than a first restore.
 - [no-start-on-full-disk](bug-no-start-on-full-disk.md): A node that worked on a full disk could not restart on it.
+- [old-backup-has-outdated-fence](bug-old-backup-has-outdated-fence.md): A lagging standby's backup of 0.3.0 counted as the committer's, if that host had been down during a takeover.
 - [old-disk-appends-voided-change](bug-old-disk-appends-voided-change.md): After a forced recovery, a committer on an old disk appended a change that the recovery had voided.
 - [old-disk-drops-customers](bug-old-disk-drops-customers.md): An old disk or backup of a network's only host drops changes of customers, unnoticed.
 - [old-disk-ends-exclusion](bug-old-disk-ends-exclusion.md): A committer on an old or empty disk readmitted its excluded standby, and both served replaced customers.
@@ -304,6 +313,7 @@ the [manual](../docs/README.md) describes the present.
 - [other-members-aggregate](bug-other-members-aggregate.md): Another confederation member's `as-set` aggregate made a router flap a leak without end.
 - [overlap-bundle-exceeds-relay-limit](bug-overlap-bundle-exceeds-relay-limit.md): A rotation with an overlap could take a network's whole bundle off the relays.
 - [overlap-opens-no-sealed-answer](bug-overlap-opens-no-sealed-answer.md): During the overlap of a token rotation, the previous tokens opened no sealed answer.
+- [oversized-aggregate-withdrawn](bug-oversized-aggregate-withdrawn.md): A rejection withdrew an aggregate without `HOPPROOF-AGGREGATE` that had inherited thousands of link tokens.
 - [oversized-route](bug-oversized-route.md): In FRR, a leak in an UPDATE of about 65,485 bytes or more stays in use (open).
 - [page-covering-exemption](bug-page-covering-exemption.md): The page gave no hint that the exemption of a covering prefix matches nothing.
 - [page-double-click](bug-page-double-click.md): A double-click removed two exemptions, or unblocked two queriers.
@@ -378,6 +388,7 @@ the [manual](../docs/README.md) describes the present.
 - [restore-drops-comments](bug-restore-drops-comments.md): `restore --replace` deleted the comments of a `node.toml` whose `[budget]` it tightened.
 - [restore-drops-configured-limits](bug-restore-drops-configured-limits.md): `restore --replace` beside an outdated `node.toml` dropped the backup's privacy limits.
 - [restore-drops-later-epoch](bug-restore-drops-later-epoch.md): `restore --replace` ended in `commitment_lost` if the node had committed by itself and then changed a customer after the backup.
+- [restore-drops-mode-of-old-standby](bug-restore-drops-mode-of-old-standby.md): `move --as`, or `restore` and `standby remove`, silently dropped the enforcement mode of a standby of 0.3.0.
 - [restore-drops-other-networks](bug-restore-drops-other-networks.md): `restore --replace` of one network's backup stopped the host's other networks.
 - [restore-exposes-configuration](bug-restore-exposes-configuration.md): `restore --replace` made a private `node.toml` world-readable when it tightened `[budget]`.
 - [restore-fails-on-read-error](bug-restore-fails-on-read-error.md): `restore --replace` failed if reads of `node.db` failed, as on a bad sector.
@@ -445,11 +456,13 @@ the [manual](../docs/README.md) describes the present.
 - [token-waits-for-tokenless-question](bug-token-waits-for-tokenless-question.md): A route with its link token timed out behind a question without one.
 - [two-behind-hosts-never-start](bug-two-behind-hosts-never-start.md): Two hosts that were both behind the log never finished their start.
 - [unbound-host-signs-with-old-keys](bug-unbound-host-signs-with-old-keys.md): `move`, or a standby's first start, during a key rotation locked the host out.
+- [undefined-aggregate-map](bug-undefined-aggregate-map.md): The upgrade steps could crash FRR 10.3 by naming `HOPPROOF-AGGREGATE` before it was defined.
 - [unindented-listing](bug-unindented-listing.md): In a listing of BIRD or Junos without indentation, a prefix's further routes were refused.
 - [unindexed-leak-stays-hidden](bug-unindexed-leak-stays-hidden.md): A leak that started while the index of leaks was full was never listed or notified, even when the index had emptied.
 - [unit-ignores-data-disk](bug-unit-ignores-data-disk.md): The node's systemd unit did not allow for a data directory on another disk.
 - [unknown-parameters](bug-unknown-parameters.md): `GET policy`, `status`, `metrics-credential`, `/status` and `/metrics` accepted unknown parameters.
 - [unlogged-mode-lost-with-disk](bug-unlogged-mode-lost-with-disk.md): An old disk undoes an enforcement change that neither the log nor another host has received (open).
+- [unrecognized-aggregate](bug-unrecognized-aggregate.md): A rejection withdrew some aggregates without `HOPPROOF-AGGREGATE`, and the node did not alert (partly open).
 - [unresolvable-alternative](bug-unresolvable-alternative.md): BIRD blackholed a prefix with a leak after another border router failed.
 - [unresolved-global-next-hop](bug-unresolved-global-next-hop.md): In FRR a leak stayed, or a valid route is lost, if only the link-local next hop resolves (partly open).
 - [unwritable-rejoin-file-stops-listener](bug-unwritable-rejoin-file-stops-listener.md): A host that could not write `rejoin.json` never opened its replication listener.
