@@ -231,6 +231,7 @@ the [manual](../docs/README.md) describes the present.
 - [healthy-host-called-unreachable](bug-healthy-host-called-unreachable.md): Concurrent changes of customers were refused because a healthy host was "unreachable".
 - [heap-shares-exceed-heap](bug-heap-shares-exceed-heap.md): The limits of a node's large tables added up to more than its heap.
 - [host-key-rotation-drops-changes](bug-host-key-rotation-drops-changes.md): Rotating one host's key dropped the changes that its partner had acknowledged meanwhile.
+- [hostile-relay-test-captures-probe](bug-hostile-relay-test-captures-probe.md): A test of a hostile relay could capture a probe in place of its question.
 - [http-uses-first-address](bug-http-uses-first-address.md): An IPv6-only node never reaches an ASPA source whose name also has an IPv4 address.
 - [incident-save-limit](bug-incident-save-limit.md): At most 500 incidents a second were saved, so a crash lost incidents that had been listed.
 - [inherited-prefix](bug-inherited-prefix.md): A route in the output of Junos or BIRD could be reported under the previous route's prefix.

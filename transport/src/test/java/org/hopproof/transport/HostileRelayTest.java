@@ -4,8 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.hopproof.core.crypto.Sha256.INT;
 import static org.hopproof.transport.TransportFixture.answered;
 
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -48,7 +51,15 @@ class HostileRelayTest {
     private byte[] captureMessage(TestHost receiver, int type, int subject) {
         List<byte[]> frames = receiver.recordFrames(type);
         assertThat(querier.fetchOutcome(PROVER, subject)).isEqualTo(answered(subject));
-        return frames.get(0);
+        return selectLatestMessage(frames);
+    }
+
+    /** Skips probes and their replies, which are shorter, and late retries of an earlier question, which have a lower counter. */
+    private static byte[] selectLatestMessage(List<byte[]> frames) {
+        return Collections.max(
+                frames,
+                Comparator.<byte[]>comparingInt(frame -> frame.length)
+                        .thenComparingLong(frame -> ByteBuffer.wrap(frame).getLong(Frames.HEADER_LENGTH)));
     }
 
     /** Makes the next question message vanish on both relays, and returns it once its question has failed. */
@@ -57,7 +68,7 @@ class HostileRelayTest {
         prover.filter = (relay, frame) ->
                 frame[Frames.TYPE] == Frames.QUESTIONS && frames.add(frame) ? List.of() : List.of(frame);
         assertThat(querier.fetchOutcome(PROVER, subject).reason()).isEqualTo(Reason.UNREACHABLE);
-        return frames.get(0);
+        return selectLatestMessage(frames);
     }
 
     @Test
@@ -253,7 +264,7 @@ class HostileRelayTest {
             prover.handler = (question, writer) -> writer.writeRefusal(question.id, refusal);
             List<byte[]> replies = querier.recordFrames(Frames.REPLIES);
             assertThat(querier.fetchOutcome(PROVER, 1).reason()).isNotEqualTo(Reason.NONE);
-            assertThat(replies.get(0)).hasSameSizeAs(answer);
+            assertThat(selectLatestMessage(replies)).hasSameSizeAs(answer);
         }
     }
 }
