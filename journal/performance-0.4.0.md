@@ -43,3 +43,14 @@ Release 0.3.0 against abc5e1fe, by the same method, in `mass-reset`. Every run d
 | CPU for each update, µs | 37.4, 36.7, 37.7 | 39.7, 39.0, 41.2 |
 
 The cause of the remaining 55 ms is not known.
+
+## With the route comparison and the refund
+
+Release 0.3.0 against cd0233c6, by the same method, in `mass-reset`. Every run decided 100% in 200 ms, and no verdict was wrong.
+
+| Figure | 0.3.0 | cd0233c6 |
+|---|---|---|
+| p99.9, ms | 17.8, 14.6, 19.2 | **70.1, 64.3, 73.7** |
+| CPU for each update, µs | 38.4, 37.5, 37.8 | 39.0, 37.7, 39.3 |
+
+The fixes since abc5e1fe added no cost that this scenario shows. It has no standbys, so it measures no refund.
