@@ -39,9 +39,10 @@ record EnforcementHealth(List<RouterEnforcement> routers) {
                         + " In FRR, run 'no bgp cluster-id'");
             }
             if (router.inheritingAggregate() != null) {
-                warnings.add(name + " keeps the leaks inside its as-set aggregate " + router.inheritingAggregate()
-                        + ", which a rejection would withdraw; add 'route-map HOPPROOF-AGGREGATE' to it,"
-                        + " or call that map last in its own");
+                warnings.add(
+                        name + " keeps the leaks inside its as-set aggregate " + router.inheritingAggregate()
+                                + ", which a rejection would withdraw; add 'route-map HOPPROOF-AGGREGATE' to it,"
+                                + " or call that map in its own, after replacing large communities and before setting local-AS");
             }
             if (router.suppressesFibPending()) {
                 warnings.add(name + " keeps the routes of prefixes that have only leaks, because a rejection would"

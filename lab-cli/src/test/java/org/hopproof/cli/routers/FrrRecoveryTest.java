@@ -126,6 +126,7 @@ class FrrRecoveryTest extends BorderNetworkTestBase {
         sendAnnouncements();
         waitForActions(leakedPrefixes, 0, "would_reject");
         waitForWarning("HOPPROOF-AGGREGATE", true);
+        waitForWarning("before setting local-AS", true);
         // Router 1 sends the node these leaks after the aggregates, so a rejection of those would already have arrived.
         waitForActions(leakedPrefixes, 1, "rejected");
         expectAggregates(aggregates);
