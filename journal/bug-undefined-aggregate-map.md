@@ -4,7 +4,7 @@ A model found it while testing 504011a1. `bgpd` ended with SIGSEGV in `aspath_fr
 
 **Cause.** A bug of FRR with an `as-set` aggregate whose route map is undefined. The steps said to delete the old maps and add this one to each aggregate, but not to load it in between.
 
-**Fix.** The steps, the manual and `frr.conf` say to define the map first, and not to delete it while an aggregate names it. FRR's bug remains.
+**Fix.** The steps, the manual and `frr.conf` say to define the map first, and [to delete no map](bug-upgrade-step-crashes-frr.md). FRR's bug remains.
 
 **Cost.** None.
 

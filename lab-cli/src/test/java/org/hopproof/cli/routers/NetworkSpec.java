@@ -20,6 +20,9 @@ record NetworkSpec(Source source, Topology topology, boolean hasStandbySession, 
         /** Those that version 0.2.0 shipped, which have no route server. */
         PREVIOUS_RELEASE,
 
+        /** Those that version 0.3.0 shipped, for FRR only. */
+        RELEASE_0_3_0,
+
         /** The same policy with no trace of hopproof. */
         PLAIN
     }
@@ -36,6 +39,7 @@ record NetworkSpec(Source source, Topology topology, boolean hasStandbySession, 
         return switch (source) {
             case SHIPPED -> RouterLab.readShippedFile(name);
             case PREVIOUS_RELEASE -> RouterLab.readResource("release-0.2.0/" + name);
+            case RELEASE_0_3_0 -> RouterLab.readResource("release-0.3.0/" + name);
             case PLAIN -> RouterLab.readResource("plain-" + name);
         };
     }
