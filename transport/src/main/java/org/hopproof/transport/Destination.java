@@ -95,7 +95,9 @@ final class Destination {
     RouteComparison comparison;
 
     private int comparisonStartMillis;
-    private boolean isCheckingDetour;
+
+    /** If {@link #comparison} checks {@link #detour}, the route that the questions would take without it. */
+    private @Nullable Route fallbackRoute;
 
     /** The result of the last search or comparison. It comes first unless it is avoided, until the round trips have followed. */
     private @Nullable Route detour;
@@ -185,7 +187,7 @@ final class Destination {
      * Returns a new comparison of the connected routes, or null if the last is too recent, or the questions have no
      * alternative. An avoided route is left out, since the reply to its probe would end the avoidance.
      *
-     * @param isDetourCheck whether a faster route only ends {@link #detour}, so that lost probes cannot prolong it
+     * @param isDetourCheck whether the result can only end {@link #detour}, so that lost probes cannot prolong it
      */
     @Nullable
     RouteComparison startComparison(RelayLinks links, boolean isDetourCheck, int nowMillis) {
@@ -195,7 +197,7 @@ final class Destination {
             return null;
         }
         comparisonStartMillis = nowMillis;
-        isCheckingDetour = isDetourCheck;
+        fallbackRoute = isDetourCheck ? findFallbackRoute(links, nowMillis) : null;
         RouteComparison started = new RouteComparison(new Route(localRelay, remoteRelay));
         for (int position = 0; position < links.getRelayCount(); position++) {
             RelayLinks.RelayLink link = links.findReadyLink(position);
@@ -207,6 +209,17 @@ final class Destination {
         }
         comparison = started.probedRoutes.size() > 1 ? started : null;
         return comparison;
+    }
+
+    /** Returns the result of {@link #chooseRoute} without {@link #detour}, and leaves the current route unchanged. */
+    private Route findFallbackRoute(RelayLinks links, int nowMillis) {
+        Route currentDetour = detour;
+        detour = null;
+        chooseRoute(links, nowMillis);
+        Route route = new Route(localRelay, remoteRelay);
+        detour = currentDetour;
+        chooseRoute(links, nowMillis);
+        return route;
     }
 
     /** Passes the route of a reply to the search and the comparison, unless it answers an earlier probe than theirs. */
@@ -233,11 +246,13 @@ final class Destination {
         }
         comparison = null;
         Route fasterRoute = running.findDetour(new Route(localRelay, remoteRelay));
-        if (isCheckingDetour && fasterRoute != null) {
-            detour = null;
-            return null;
+        if (fallbackRoute == null) {
+            return fasterRoute;
         }
-        return fasterRoute;
+        if (fasterRoute != null || (!fallbackRoute.equals(detour) && running.hasReply(fallbackRoute))) {
+            detour = null;
+        }
+        return null;
     }
 
     /** Returns whether the search or the comparison has now found a detour. */

@@ -31,6 +31,10 @@ final class RouteComparison {
         }
     }
 
+    boolean hasReply(Route route) {
+        return answeredRoutes.contains(route);
+    }
+
     /** Returns whether the first reply is older than a retry, after {@code elapsedMillis} more. */
     boolean advanceTime(int elapsedMillis) {
         leadMillis += answeredRoutes.isEmpty() ? 0 : elapsedMillis;

@@ -380,6 +380,41 @@ class SlowRelayTest {
         }
     }
 
+    /** The parameters list the routes that answer a check within one retry: the initial one, the detour or another. */
+    @ParameterizedTest
+    @CsvSource({"initial detour, true", "detour initial, true", "detour other, false", "other detour, false"})
+    void comparedDetourEndsOnceItNoLongerLeadsTheEstimatedRoute(String replyOrder, boolean isEndExpected)
+            throws Exception {
+        try (TransportFixture fixture = new TransportFixture(4)) {
+            TestHost querier = fixture.startHost(1, 0, 1);
+            Peer peer = querier.endpoint.peers.findPeer(
+                    fixture.startHost(PROVER, 2, 3).getHostIndex());
+            Destination destination = new Destination(peer, 0, 0);
+            Polling.waitUntil(() ->
+                    callWithLinks(querier, links -> links.findReadyLink(0) != null && links.findReadyLink(1) != null));
+
+            boolean hasEnded = callWithLinks(querier, links -> {
+                destination.chooseRoute(links, 0);
+                Route initialRoute = new Route(destination.localRelay, destination.remoteRelay);
+                Route detourRoute = new Route(1 - destination.localRelay, destination.remoteRelay);
+                Route otherRoute = new Route(1 - destination.localRelay, destination.remoteRelay ^ 1);
+                finishComparison(destination, links, detourRoute, 0);
+                destination.startComparison(links, true, 1_001);
+                assertThat(new Route(destination.localRelay, destination.remoteRelay))
+                        .isEqualTo(detourRoute);
+                Map<String, Route> routes = Map.of("initial", initialRoute, "detour", detourRoute, "other", otherRoute);
+                for (String name : replyOrder.split(" ", -1)) {
+                    destination.recordReplyRoute(routes.getOrDefault(name, otherRoute), true, 1_001);
+                }
+                destination.advanceSearch(Timing.RETRY_MILLIS + 1, 1_001);
+                destination.chooseRoute(links, 1_001);
+                return !detourRoute.hasRelays(destination.localRelay, destination.remoteRelay);
+            });
+
+            assertThat(hasEnded).isEqualTo(isEndExpected);
+        }
+    }
+
     private static <T> T callWithLinks(TestHost host, Function<RelayLinks, T> function) {
         CompletableFuture<T> result = new CompletableFuture<>();
         host.endpoint.executeOnFirstLoop(loop -> result.completeAsync(() -> function.apply(loop.links), Runnable::run));
