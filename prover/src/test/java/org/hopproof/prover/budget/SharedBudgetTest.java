@@ -166,6 +166,28 @@ class SharedBudgetTest extends BudgetTestBase {
     }
 
     @Test
+    @KnownIssue
+    void pendingChargeThatIsRestoredFromACopyCountsOnce() throws IOException {
+        fixture.sendQuestion(QUERIER, CHARGEABLE[1]);
+        fixture.isLogAvailable = false;
+        fixture.sendQuestion(QUERIER, CHARGEABLE[0]);
+        byte[] copy = exportLedger(fixture);
+        standby.group.mergeFreeSubjects(copy).join();
+        standby.sendQuestion(QUERIER, CHARGEABLE[0]);
+
+        fixture.close();
+        Files.delete(fixture.directory.resolve(LedgerFiles.SNAPSHOT_NAME));
+        fixture.isLogAvailable = true;
+        fixture.restart();
+        fixture.budget.setShare(0, 2);
+        fixture.group.restoreLedger(copy).join();
+        exchangeLedgersTwice();
+
+        assertThat(fixture.getSpentChargeCount() + standby.getSpentChargeCount())
+                .isEqualTo(2);
+    }
+
+    @Test
     void chargeThatAwaitsItsOwnCheckpointIsRefundedOnce() {
         standby.sendQuestion(QUERIER, CHARGEABLE[1]);
         standby.isLogAvailable = false;
