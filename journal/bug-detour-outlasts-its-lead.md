@@ -6,7 +6,7 @@ A model found it, testing 666cbf02; no release has it. Of two routes of 163 and 
 
 **Fix.** The check also ends a detour that no longer leads, by 30 ms, the route that the round trips would choose. A tie with a third route does not end it, since the questions would return to the slow one.
 
-**Result.** On a loaded machine, 6% to 11% of the questions timed out in three trials, and up to 5% in a later run without the delay.
+**Result.** No question timed out from second 8 to 28 in three trials, against 52% in one of two simultaneous trials without this change. Under more load, 6% to 11% did, and up to 5% in a later run without the delay.
 Two slow links to a distant prover cost 10, 12 and 12 timeouts, against 10, 14 and 10 in a simultaneous run without this change. Under more load they cost 41, 13 and 34.
 
 **Cost.** Two more choices of a route for each check. Speed: not measured.
