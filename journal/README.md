@@ -111,6 +111,7 @@ the [manual](../docs/README.md) describes the present.
 - [aggregate-loses-local-as](bug-aggregate-loses-local-as.md): A rejection made FRR announce an aggregate whose own map set `local-AS` (partly open).
 - [aggregate-map-added-later](bug-aggregate-map-added-later.md): An `as-set` aggregate keeps its leaks if it gets a map that replaces its communities during a session.
 - [aggregate-map-called-last](bug-aggregate-map-called-last.md): Following the advice to call `HOPPROOF-AGGREGATE` last could let one leak withdraw the aggregate.
+- [aggregate-warning-order](bug-aggregate-warning-order.md): `status` advised calling `HOPPROOF-AGGREGATE` last, which could announce a `local-AS` aggregate to eBGP neighbors.
 - [aggregate-with-cleared-communities](bug-aggregate-with-cleared-communities.md): An `as-set` aggregate whose own map has `set community none` keeps its leaks.
 - [aggregate-with-foreign-aggregator](bug-aggregate-with-foreign-aggregator.md): Other routers rejected an aggregate with `HOPPROOF-AGGREGATE` whose AGGREGATOR had another ASN.
 - [aggregate-with-own-map](bug-aggregate-with-own-map.md): Leaks stay in use inside an `as-set` aggregate that lacks `HOPPROOF-AGGREGATE`, even if no rejection could withdraw it (open).
@@ -179,6 +180,7 @@ the [manual](../docs/README.md) describes the present.
 - [deferred-request-blocks-removal](bug-deferred-request-blocks-removal.md): A deferred request at an excluded standby blocked the removal of its lost committer.
 - [departed-account-passes-for-current](bug-departed-account-passes-for-current.md): Moving back to a host whose networks had left one after the other refilled the budget of the first.
 - [descriptor-exhaustion](bug-descriptor-exhaustion.md): A few seconds without file descriptors stopped log syncs and replication until a restart.
+- [detour-outlasts-its-lead](bug-detour-outlasts-its-lead.md): One second of delay kept a prover's questions for 30 s on a route that was less than 30 ms slower.
 - [disclosure-counts-at-each-host](bug-disclosure-counts-at-each-host.md): A neighbor that two hosts disclose counts twice towards `disclosure_limit`.
 - [disk-before-upgrade-ignores-exclusions](bug-disk-before-upgrade-ignores-exclusions.md): A committer on a disk from before its upgrade ignored the exclusions since, and stopped the standby that had a later change.
 - [distant-backup-relay-retried](bug-distant-backup-relay-retried.md): About 1% of the live questions timed out, without any fault, if a prover's second relay was more distant than its first.
@@ -264,6 +266,7 @@ the [manual](../docs/README.md) describes the present.
 - [link-local-aggregate-verified](bug-link-local-aggregate-verified.md): An aggregate without `HOPPROOF-AGGREGATE` is rejected if its only route is a leak with the next hop `::` (open).
 - [live-answer-hides-peer-key](bug-live-answer-hides-peer-key.md): A cached live answer kept sealed answers from proving a peering while a peer's node was down.
 - [log-commands-test-races-election](bug-log-commands-test-races-election.md): `LogCommandsTest` failed if its single sync fell into the election after `log replace`.
+- [log-outage-charges-both-hosts](bug-log-outage-charges-both-hosts.md): A log outage makes two hosts pay for one subject, if the standby runs 0.3.0 or the first host loses its disk.
 - [log-sync-gap](bug-log-sync-gap.md): On 2 cores a node once had no log sync for 30 s, and the cause is unknown.
 - [longer-route-holds-window](bug-longer-route-holds-window.md): A round trip that grew by 35 to 60 ms held lookups at a quarter of their rate until the load paused.
 - [lookup-blocks-api](bug-lookup-blocks-api.md): Four bad look-ups with the router credential blocked the operator's API for minutes.
@@ -468,6 +471,8 @@ the [manual](../docs/README.md) describes the present.
 - [unresolved-global-next-hop](bug-unresolved-global-next-hop.md): In FRR a leak stayed, or a valid route is lost, if only the link-local next hop resolves (partly open).
 - [unwritable-rejoin-file-stops-listener](bug-unwritable-rejoin-file-stops-listener.md): A host that could not write `rejoin.json` never opened its replication listener.
 - [update-delay-waits-for-node](bug-update-delay-waits-for-node.md): With FRR's `update-delay`, a router that starts while a node is down has no route for the whole delay (open).
+- [upgrade-step-crashes-frr](bug-upgrade-step-crashes-frr.md): The upgrade step that deleted FRR's `HOPPROOF` lists and maps crashed FRR 10.3.
+- [upgrade-step-empties-kernel-table](bug-upgrade-step-empties-kernel-table.md): The upgrade step that deleted FRR's `HOPPROOF` maps could empty the kernel table.
 - [upgrade-suspends-sealing](bug-upgrade-suspends-sealing.md): After an upgrade from 0.2.0, a standby suspended sealing for an old host that did not exist.
 - [upgrade-test-shallow-clone](bug-upgrade-test-shallow-clone.md): The upgrade test failed in a shallow clone, and covered only 0.2.0.
 - [upgraded-settings-lost-at-move](bug-upgraded-settings-lost-at-move.md): Current enforcement settings that 0.3.0 had written counted as lost at a `move`, once a standby was added.
