@@ -124,8 +124,12 @@ public final class SettingsCoordinator {
 
     /** Returns whether another host of {@code network} may run version 0.3.0, whose changes the log does not show. */
     private static boolean mayHaveLegacyPartner(StoredNetwork network, Directory directory) {
+        LoggedNetwork logged = LoggedNetwork.find(directory, network.asn());
+        // Another host may have removed the backup's host since, and then be the only one in the log.
+        boolean mayBeRemoved = network.secrets().hosts().size() > 1 && logged != null && logged.isOutdated(network);
         return !network.history().hasCurrentPartners()
-                && BudgetOpener.listHosts(directory, network.asn()).size() > 1;
+                && (mayBeRemoved
+                        || BudgetOpener.listHosts(directory, network.asn()).size() > 1);
     }
 
     /** Reads those of the network's hosts in the log, and in the store, which may list one that was removed since. */

@@ -30,6 +30,7 @@ import org.hopproof.prover.ProverFixture.TestHost;
 import org.hopproof.prover.replication.MoveFile;
 import org.hopproof.prover.replication.SharedSettings;
 import org.hopproof.prover.store.NodeStore;
+import org.hopproof.prover.store.SecretsRequest;
 import org.hopproof.prover.store.StoredNetwork;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -272,6 +273,89 @@ class MoveFileTest extends StandbyTestBase {
         moved.start();
 
         assertThat(moved.replication.sharedSettings().isLost(1)).isFalse();
+    }
+
+    @Test
+    void removalOfTheBackupsHostDoesNotHideAHostOfVersion030() throws IOException {
+        TestHost moved = prepareMove();
+        StoredNetwork network = second.getProver(1).getNetwork();
+        second.stop();
+        submitRequest(first, SecretsRequest.removeHost(second.fingerprint));
+        waitUntil(() -> BudgetOpener.listHosts(fixture.log.getDirectory(), 1).equals(List.of(first.fingerprint)));
+        first.stop();
+        updateStore(moved, unused -> network.withHistory(network.history().withCurrentPartners(false)));
+        Files.delete(moved.dataDirectory.resolve(SharedSettings.FILE_NAME));
+
+        configureReplication(moved);
+        moved.start();
+
+        assertThat(new SharedSettings(moved.dataDirectory, Clock.SYSTEM).isLost(1))
+                .isTrue();
+    }
+
+    @Test
+    void finalFetchKeepsTheLossUntilItHasCalledEveryHost() throws Exception {
+        TestHost third = addStandby();
+        StoredNetwork network = first.getProver(1).getNetwork();
+        second.stop();
+        third.stop();
+        first.replication.sharedSettings().confirmValues(1, Set.of("mode"), values -> values.put("mode", "enforce"));
+        SharedSettings settings =
+                new SharedSettings(Files.createDirectories(fixture.createHost().dataDirectory), Clock.SYSTEM);
+        settings.markLost(List.of(1));
+        CompletableFuture<Boolean> isLostAtLastCall = new CompletableFuture<>();
+
+        MoveFile.fetchFinalSettings(
+                second.replication.identity(),
+                List.of(network.withHistory(network.history().withCurrentPartners(false))),
+                (target, pipeline) -> {
+                    if (target.equals(getRecord(third).address())) {
+                        isLostAtLastCall.complete(settings.isLost(1));
+                    }
+                },
+                settings);
+
+        assertThat(settings.getValues(1)).containsEntry("mode", "enforce");
+        assertThat(isLostAtLastCall).isCompletedWithValue(true);
+        assertThat(settings.isLost(1)).isTrue();
+    }
+
+    @Test
+    @KnownIssue
+    void restartDoesNotSuspendAModeOnARestoredHost() throws IOException {
+        first.stop();
+        second.stop();
+        updateStore(
+                first,
+                network -> network.withHistory(network.history().withCurrentPartners(false))
+                        .withInSyncSet(network.inSyncSet().markRestored(network.secrets())));
+        first.start();
+        SharedSettings settings = first.replication.sharedSettings();
+        settings.confirmValues(1, Set.of("mode"), values -> values.put("mode", "enforce"));
+
+        first.stop();
+        first.start();
+
+        assertThat(settings.isLost(1)).isFalse();
+    }
+
+    /** The backup lists the standby, but has the history of a host that has never heard it. */
+    @Test
+    @KnownIssue
+    void backupFromBeforeTheJoinOfAnUpgradedStandbyKeepsItsSettings() throws IOException {
+        first.stop();
+        second.stop();
+        try (NodeStore store = NodeStore.open(diskWithoutStandby)) {
+            StoredNetwork beforeJoin = store.loadNetwork(1);
+            updateStore(
+                    first,
+                    network -> network.withHistory(beforeJoin.history())
+                            .withInSyncSet(network.inSyncSet().markRestored(network.secrets())));
+        }
+
+        first.start();
+
+        assertThat(first.replication.sharedSettings().isLost(1)).isFalse();
     }
 
     @Test

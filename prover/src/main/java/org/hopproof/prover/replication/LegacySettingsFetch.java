@@ -54,9 +54,15 @@ final class LegacySettingsFetch {
      *
      * @param networks each lists {@code identity}
      * @param isMoved whether the log has replaced the secrets of {@code networks}, which permits {@link #redirectHost}
+     * @param confirmedAsns receives the result of {@link SharedSettings#mergeKeepingLoss}
      */
     static boolean fetchSettings(
-            RpcClient client, Identity identity, List<StoredNetwork> networks, boolean isMoved, SharedSettings settings)
+            RpcClient client,
+            Identity identity,
+            List<StoredNetwork> networks,
+            boolean isMoved,
+            SharedSettings settings,
+            Set<Integer> confirmedAsns)
             throws IOException, InterruptedException {
         LegacySettingsFetch fetch = new LegacySettingsFetch(client, identity);
         Set<Integer> asns = networks.stream().map(StoredNetwork::asn).collect(Collectors.toSet());
@@ -87,7 +93,7 @@ final class LegacySettingsFetch {
                     isMoved ? "" : "; retrying after the move");
             return false;
         }
-        settings.mergeFetched(received, fetch.partner, asns);
+        confirmedAsns.addAll(settings.mergeKeepingLoss(received, fetch.partner, asns));
         return true;
     }
 

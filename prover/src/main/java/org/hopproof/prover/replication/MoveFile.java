@@ -72,7 +72,8 @@ public final class MoveFile {
                     identity,
                     environment.interceptor(),
                     settings,
-                    client -> fetchSettings(client, identity, mergeCustomers(client, store), false, settings));
+                    (client, confirmedAsns) -> fetchSettings(
+                            client, identity, mergeCustomers(client, store), false, settings, confirmedAsns));
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
             throw new InterruptedIOException("interrupted while fetching the other hosts' changes");
@@ -88,13 +89,18 @@ public final class MoveFile {
                 identity,
                 interceptor,
                 settings,
-                client -> fetchSettings(client, identity, networks, true, settings));
+                (client, confirmedAsns) -> fetchSettings(client, identity, networks, true, settings, confirmedAsns));
     }
 
     @FunctionalInterface
     private interface PartnerCall {
-        /** Returns the networks whose settings the host has failed to send, although it replies. */
-        Set<Integer> callPartner(RpcClient client) throws IOException, ExecutionException, InterruptedException;
+        /**
+         * Returns the networks whose settings the host has failed to send, although it replies.
+         *
+         * @param confirmedAsns receives the networks whose current settings the host has sent
+         */
+        Set<Integer> callPartner(RpcClient client, Set<Integer> confirmedAsns)
+                throws IOException, ExecutionException, InterruptedException;
     }
 
     private static void callPartners(
@@ -109,10 +115,11 @@ public final class MoveFile {
                         settings.isLost(network.asn()) && !network.history().hasCurrentPartners())
                 .toList();
         Set<Integer> lostAsns = new HashSet<>();
+        Set<Integer> confirmedAsns = new HashSet<>();
         try (Transport transport = new Transport("move", 1, interceptor)) {
             for (HostRecord partner : listPartners(networks, identity)) {
                 try (RpcClient client = new RpcClient(transport, identity, partner, null)) {
-                    lostAsns.addAll(call.callPartner(client));
+                    lostAsns.addAll(call.callPartner(client, confirmedAsns));
                 } catch (ExecutionException e) {
                     LOGGER.warn(
                             "the move cannot fetch the last changes of the host at {}: {}",
@@ -123,8 +130,10 @@ public final class MoveFile {
                 }
             }
         }
-        // Last, because the settings of any one host end the loss.
         settings.markLostUnlessAccepted(lostAsns);
+        // Only after the last call, because no start repeats a final fetch that a stop has interrupted.
+        confirmedAsns.removeAll(lostAsns);
+        settings.endLoss(confirmedAsns);
     }
 
     private static List<StoredNetwork> selectShared(
@@ -158,7 +167,12 @@ public final class MoveFile {
 
     /** See {@link PartnerCall#callPartner} and {@link LegacySettingsFetch#fetchSettings}. */
     private static Set<Integer> fetchSettings(
-            RpcClient client, Identity identity, List<StoredNetwork> networks, boolean isMoved, SharedSettings settings)
+            RpcClient client,
+            Identity identity,
+            List<StoredNetwork> networks,
+            boolean isMoved,
+            SharedSettings settings,
+            Set<Integer> confirmedAsns)
             throws IOException, ExecutionException, InterruptedException {
         List<StoredNetwork> shared = selectShared(networks, identity, client.getReplica());
         Set<Integer> asns = shared.stream().map(StoredNetwork::asn).collect(Collectors.toSet());
@@ -166,10 +180,11 @@ public final class MoveFile {
                 Method.MERGE_SETTINGS,
                 SharedSettings.encodeNetworks(Map.of()),
                 input -> Binary.readFixed(input, input.readableBytes())));
-        settings.mergeFetched(response, client.getReplica().fingerprint(), asns);
+        confirmedAsns.addAll(
+                settings.mergeKeepingLoss(response, client.getReplica().fingerprint(), asns));
         return response.length > 0
                         || shared.isEmpty()
-                        || LegacySettingsFetch.fetchSettings(client, identity, shared, isMoved, settings)
+                        || LegacySettingsFetch.fetchSettings(client, identity, shared, isMoved, settings, confirmedAsns)
                 ? Set.of()
                 : asns;
     }

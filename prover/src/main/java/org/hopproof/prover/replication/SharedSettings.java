@@ -608,19 +608,36 @@ public final class SharedSettings {
 
     /** Merges a response, which ends {@link #markLost} for the networks that are not behind at {@code sender}. */
     void mergeFetched(byte[] response, Fingerprint sender, Set<Integer> sharedAsns) throws IOException {
-        if (response.length > 0) {
-            Document document = decodeDocument(response, sender);
-            Set<Long> lostNetworks = Objects.requireNonNullElse(document.lostNetworks(), Set.of());
-            Map<Long, Map<String, Entry>> changes = new HashMap<>(document.networks());
-            changes.keySet().removeIf(asn -> !sharedAsns.contains(Asn.fromLong(asn)));
-            mergeCopy(
-                    changes,
-                    changes.keySet().stream()
-                            .filter(asn -> !lostNetworks.contains(asn))
-                            .map(Asn::fromLong)
-                            .collect(Collectors.toSet()),
-                    document.wallMillis() == null);
+        mergeResponse(response, sender, sharedAsns, true);
+    }
+
+    /** Like {@link #mergeFetched}, but returns the networks whose loss it would end, for {@link #endLoss}. */
+    Set<Integer> mergeKeepingLoss(byte[] response, Fingerprint sender, Set<Integer> sharedAsns) throws IOException {
+        return mergeResponse(response, sender, sharedAsns, false);
+    }
+
+    /** Ends {@link #markLost} for {@code asns}. */
+    void endLoss(Set<Integer> asns) throws IOException {
+        if (!asns.isEmpty()) {
+            mergeEntries(Map.of(), asns, false);
         }
+    }
+
+    private Set<Integer> mergeResponse(byte[] response, Fingerprint sender, Set<Integer> sharedAsns, boolean endsLoss)
+            throws IOException {
+        if (response.length == 0) {
+            return Set.of();
+        }
+        Document document = decodeDocument(response, sender);
+        Set<Long> lostNetworks = Objects.requireNonNullElse(document.lostNetworks(), Set.of());
+        Map<Long, Map<String, Entry>> changes = new HashMap<>(document.networks());
+        changes.keySet().removeIf(asn -> !sharedAsns.contains(Asn.fromLong(asn)));
+        Set<Integer> confirmedAsns = changes.keySet().stream()
+                .filter(asn -> !lostNetworks.contains(asn))
+                .map(Asn::fromLong)
+                .collect(Collectors.toSet());
+        mergeCopy(changes, endsLoss ? confirmedAsns : Set.of(), document.wallMillis() == null);
+        return confirmedAsns;
     }
 
     boolean isAnyBehind(Set<Integer> asns) {
