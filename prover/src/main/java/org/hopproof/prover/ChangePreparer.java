@@ -203,9 +203,8 @@ record ChangePreparer(
         int fence = logged.getFence();
         int epoch = logged.getLastEpoch() + (keepsLists && !needsEpoch ? 0 : 1);
         // Version 0.3.0 omits the generation, so its later edits would lose. A host that is out of sync must outrank
-        // all edits, and any host those that an unreachable one of version 0.4.0 has made under a lost fence.
-        boolean includesGeneration =
-                network.history().hasCurrentPartners() || !inSyncTracker.isInSync() || prover.lacksCurrentPartnerCopy();
+        // all edits.
+        boolean includesGeneration = network.history().hasCurrentPartners() || !inSyncTracker.isInSync();
         int term =
                 CustomerEdits.computeTerm(includesGeneration ? round.directory().getGeneration() : 0, fence);
         CustomerEdits edits = namedCustomers == null

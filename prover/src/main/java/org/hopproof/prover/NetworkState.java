@@ -215,15 +215,6 @@ final class NetworkState {
         } else if (prover.hasPartners() && prover.getPartners().stream().allMatch(Partner::hasCurrentFormat)) {
             promoted = promoted.withHistory(promoted.history().withCurrentPartners(true));
         }
-        if (prover.hasPartners()) {
-            // A host that this process has not heard keeps its share of the stored count.
-            int count = Math.max(
-                    prover.countPartners(Partner::hasCurrentFormat),
-                    Math.min(
-                            promoted.history().currentPartnerCount(),
-                            prover.countPartners(partner -> !partner.hasOlderFormat())));
-            promoted = promoted.withHistory(promoted.history().withCurrentPartnerCount(count));
-        }
         if (!promoted.equals(prover.getNetwork())) {
             prover.setNetwork(promoted);
             isUnsaved = true;

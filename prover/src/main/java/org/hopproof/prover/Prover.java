@@ -9,7 +9,6 @@ import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
@@ -471,21 +470,9 @@ public final class Prover {
     /** Returns whether another host is the committer, and is unreachable or has sent no copy since this host started. */
     boolean lacksCommitterCopy() {
         Partner committer = findCommitterPartner();
-        return committer != null && lacksCopyFrom(committer);
-    }
-
-    /** Returns whether a host of version 0.4.0 or later is unreachable, or has sent no copy since this host started. */
-    boolean lacksCurrentPartnerCopy() {
-        return countPartners(partner -> partner.hasCurrentFormat() && !lacksCopyFrom(partner))
-                < getNetwork().history().currentPartnerCount();
-    }
-
-    private boolean lacksCopyFrom(Partner partner) {
-        return partner.isDown() || !mergedHosts.contains(partner.getHost().fingerprint());
-    }
-
-    int countPartners(Predicate<Partner> condition) {
-        return (int) partners.stream().filter(condition).count();
+        return committer != null
+                && (committer.isDown()
+                        || !mergedHosts.contains(committer.getHost().fingerprint()));
     }
 
     boolean hasPartners() {

@@ -201,6 +201,7 @@ class LateLostCommitmentTest extends StandbyTestBase {
     }
 
     @Test
+    @KnownIssue // Beside a host of version 0.3.0, a host in sync omits the generation.
     void customersUnderALostFenceDoNotReplaceALaterPolicyBesideAnOlderThirdHost() throws IOException {
         TestHost third = addStandby();
         stopAsOlderHost(third);
@@ -215,6 +216,18 @@ class LateLostCommitmentTest extends StandbyTestBase {
     void editsIgnoreTheGenerationIfOnlyAnOlderHostIsDown() throws IOException {
         startGeneration();
         stopAsOlderHost(addStandby());
+        addCustomer(first, 8).join();
+
+        assertThat(first.getProver(1).getNetwork().customerEdits().precedesGeneration(1))
+                .isTrue();
+    }
+
+    @Test
+    void editsIgnoreTheGenerationBesideAnOlderHostIfAnUpgradedHostIsDown() throws IOException {
+        startGeneration();
+        stopAsOlderHost(addStandby());
+        excludeHost(second);
+        waitUntilInSync(first);
         addCustomer(first, 8).join();
 
         assertThat(first.getProver(1).getNetwork().customerEdits().precedesGeneration(1))

@@ -20,16 +20,14 @@ import org.hopproof.log.directory.NetworkKeys;
  * @param retiredKeys the keys that rotations have replaced. They only sign: their agreement secrets are zeros
  * @param hasCurrentPartners whether the host has seen all other hosts of the network run version 0.4.0 or later, and
  *     none run an earlier one since
- * @param currentPartnerCount how many other hosts ran version 0.4.0 or later when the host last saw them
  */
 public record LocalHistory(
         long missedSequence,
         long loggedRootPrefix,
         long[] rootPrefixes,
         List<NetworkKeys> retiredKeys,
-        boolean hasCurrentPartners,
-        int currentPartnerCount) {
-    static final LocalHistory EMPTY = new LocalHistory(0, 0, new long[0], List.of(), false, 0);
+        boolean hasCurrentPartners) {
+    static final LocalHistory EMPTY = new LocalHistory(0, 0, new long[0], List.of(), false);
 
     private static long getPrefix(byte[] root) {
         return root.length < Long.BYTES ? 0 : ByteBuffer.wrap(root).getLong();
@@ -45,15 +43,13 @@ public record LocalHistory(
     }
 
     public LocalHistory withLoggedRoot(byte[] root) {
-        return new LocalHistory(
-                missedSequence, getPrefix(root), rootPrefixes, retiredKeys, hasCurrentPartners, currentPartnerCount);
+        return new LocalHistory(missedSequence, getPrefix(root), rootPrefixes, retiredKeys, hasCurrentPartners);
     }
 
     public LocalHistory withRoot(byte[] root) {
         long[] prefixes = Arrays.copyOf(rootPrefixes, rootPrefixes.length + 1);
         prefixes[rootPrefixes.length] = getPrefix(root);
-        return new LocalHistory(
-                missedSequence, loggedRootPrefix, prefixes, retiredKeys, hasCurrentPartners, currentPartnerCount);
+        return new LocalHistory(missedSequence, loggedRootPrefix, prefixes, retiredKeys, hasCurrentPartners);
     }
 
     /** Adds the roots of {@code other}. Returns this object if it has them all. */
@@ -66,13 +62,7 @@ public record LocalHistory(
                 .toArray();
         return Arrays.equals(prefixes, rootPrefixes)
                 ? this
-                : new LocalHistory(
-                        missedSequence,
-                        loggedRootPrefix,
-                        prefixes,
-                        retiredKeys,
-                        hasCurrentPartners,
-                        currentPartnerCount);
+                : new LocalHistory(missedSequence, loggedRootPrefix, prefixes, retiredKeys, hasCurrentPartners);
     }
 
     /** Adds the retired keys of {@code other}. Returns this object if it has them all. */
@@ -88,17 +78,11 @@ public record LocalHistory(
     }
 
     public LocalHistory withCurrentPartners(boolean areCurrent) {
-        return new LocalHistory(
-                missedSequence, loggedRootPrefix, rootPrefixes, retiredKeys, areCurrent, currentPartnerCount);
-    }
-
-    public LocalHistory withCurrentPartnerCount(int count) {
-        return new LocalHistory(missedSequence, loggedRootPrefix, rootPrefixes, retiredKeys, hasCurrentPartners, count);
+        return new LocalHistory(missedSequence, loggedRootPrefix, rootPrefixes, retiredKeys, areCurrent);
     }
 
     LocalHistory withMissedSequence(long sequence) {
-        return new LocalHistory(
-                sequence, loggedRootPrefix, rootPrefixes, retiredKeys, hasCurrentPartners, currentPartnerCount);
+        return new LocalHistory(sequence, loggedRootPrefix, rootPrefixes, retiredKeys, hasCurrentPartners);
     }
 
     LocalHistory withRetiredKeys(NetworkKeys keys) {
@@ -108,26 +92,25 @@ public record LocalHistory(
                 rootPrefixes,
                 Stream.concat(retiredKeys.stream(), Stream.of(keys.withoutAgreementSecret()))
                         .toList(),
-                hasCurrentPartners,
-                currentPartnerCount);
+                hasCurrentPartners);
     }
 
     void writeTo(ByteBuf output) {
         output.writeLong(missedSequence).writeLong(loggedRootPrefix).writeInt(rootPrefixes.length);
         LongStream.of(rootPrefixes).forEach(output::writeLong);
         Binary.writeList(output, retiredKeys, NetworkSecrets::writeKeys);
-        output.writeByte(currentPartnerCount << 1 | (hasCurrentPartners ? 1 : 0));
+        output.writeBoolean(hasCurrentPartners);
     }
 
     static LocalHistory readFrom(ByteBuf input) {
-        long missedSequence = input.readLong();
-        long loggedRootPrefix = input.readLong();
-        long[] rootPrefixes = Binary.readList(input, ByteBuf::readLong).stream()
-                .mapToLong(Long::longValue)
-                .toArray();
-        List<NetworkKeys> retiredKeys = Binary.readList(input, NetworkSecrets::readKeys);
-        int partnerBits = input.readUnsignedByte();
         return new LocalHistory(
-                missedSequence, loggedRootPrefix, rootPrefixes, retiredKeys, (partnerBits & 1) != 0, partnerBits >> 1);
+                input.readLong(),
+                input.readLong(),
+                Binary.readList(input, ByteBuf::readLong).stream()
+                        .mapToLong(Long::longValue)
+                        .toArray(),
+                Binary.readList(input, NetworkSecrets::readKeys),
+                // An unreleased build stored a count in the upper bits.
+                (input.readByte() & 1) != 0);
     }
 }
