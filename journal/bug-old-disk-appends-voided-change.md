@@ -6,7 +6,7 @@ A model found it with seed 75 of `RandomHostFaultsTest`, which failed in 2 of 8 
 - **Symptom.** All hosts had the providers of the failed change, with the customers of a later one.
 - **Cause.** A store identifies a pending change by its fence alone, which a recovery reuses.
 - **Fix.** A committer that starts voids a pending change of providers or peers whose edits have an earlier [generation](bug-lost-replica-revision-outranks-later-customers.md) than the log.
-  It keeps the row, as a rejoin does, so that it recognizes a late append. A lost commitment that was in effect is still repeated.
+  It keeps the row, as a rejoin does, so that it recognizes a late append. A change whose edits are in effect is [still repeated](bug-restart-voids-repetition.md).
 - **Rejected.** Raising the fence in place of the append. A host on an old disk is often out of sync, and must then not raise it.
 - **Remains.** The change is still appended if its edits do not show the earlier generation: beside a host of 0.3.0 and, by the code, without a standby or after a recovery that starts no new generation.
   Pending secrets have no generation.

@@ -259,14 +259,16 @@ record LoggedNetwork(Directory directory, int index) {
     /**
      * Voids a change of providers or peers that was pending before the last forced recovery, for a committer that starts.
      * Its disk may be an old one, and the log may have reached the change's fence again after later changes.
+     * A change whose edits are in effect is kept: it repeats a lost commitment, which may have been acknowledged.
      */
     StoredNetwork voidEarlierGeneration(StoredNetwork network) {
         StoredCommitment row = findPendingRow(network);
-        // Without hasCurrentPartners, the edits may omit the generation.
+        // Without hasCurrentPartners, the edits omit the generation.
         return row != null
                         && network.history().hasCurrentPartners()
                         && row.metadata().customerEdits().precedesGeneration(directory.getGeneration())
                         && changesCommittedLists(row, network)
+                        && !network.customerEdits().includes(row.metadata().customerEdits())
                         && findRepetition(network) == null
                 ? network.withPendingFence(StoredNetwork.VOID_FENCE)
                 : network;
@@ -392,7 +394,10 @@ record LoggedNetwork(Directory directory, int index) {
             merged = replaceCurrent(merged, current);
         }
         merged = mergeRoots(mergeLostRow(mergeRevokedRow(merged, remote), remote), remote);
-        if (!isCommitter && hasPendingChange(remote) && !hasSamePending(merged, remote)) {
+        if (!isCommitter
+                && hasPendingChange(remote)
+                && !hasSamePending(merged, remote)
+                && !hasLostSuccessor(merged, remote)) {
             merged = replacePending(merged, findPendingRow(remote), findPendingSecrets(remote));
         }
         merged = merged.withCommitments(merged.commitments().stream()
@@ -479,11 +484,38 @@ record LoggedNetwork(Directory directory, int index) {
     private StoredNetwork mergeLostRow(StoredNetwork local, StoredNetwork remote) {
         StoredCommitment lost = findLostRow(remote);
         StoredCommitment own = findLostRow(local);
-        if (lost == null || hasPendingChange(local) || (own != null && own.epoch() >= lost.epoch())) {
+        if (lost == null
+                || (hasPendingChange(local) && !hasLostSuccessor(remote, local))
+                || (own != null && !isLaterRow(lost, own))) {
             return local;
         }
         StoredNetwork merged = replacePending(local, lost, null).withPendingFence(StoredNetwork.VOID_FENCE);
         return merged.withHistory(merged.history().withRoot(getRoot()).withLoggedRoot(lost.root()));
+    }
+
+    /**
+     * Returns whether {@code network} has a lost commitment that followed the pending one of {@code other}. A forced
+     * recovery that restores the fence and the preceding epoch of a logged commitment makes it pending again.
+     */
+    private boolean hasLostSuccessor(StoredNetwork network, StoredNetwork other) {
+        StoredCommitment lost = findLostRow(network);
+        StoredCommitment pending = findPendingRow(other);
+        return lost != null
+                && pending != null
+                && findPendingSecrets(other) == null
+                && (network.history().hasRoot(pending.root())
+                        || network.commitments().stream().anyMatch(row -> Arrays.equals(row.root(), pending.root())))
+                && isLaterRow(lost, pending)
+                && getEditTime(lost) > getEditTime(pending);
+    }
+
+    /** Of two commitments with one epoch, a takeover has voided the one with the earlier edits. */
+    private static boolean isLaterRow(StoredCommitment row, StoredCommitment other) {
+        return row.epoch() == other.epoch() ? getEditTime(row) > getEditTime(other) : row.epoch() > other.epoch();
+    }
+
+    private static long getEditTime(StoredCommitment row) {
+        return row.metadata().customerEdits().getLatestTime();
     }
 
     /** A row that has passed through version 0.3.0 lacks its base seed, without which the hosts derive different epochs. */

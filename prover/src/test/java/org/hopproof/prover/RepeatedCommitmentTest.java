@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.IntStream;
 import org.hopproof.core.policy.Policy;
 import org.hopproof.log.directory.Commands;
 import org.hopproof.log.directory.Directory;
@@ -85,6 +86,54 @@ class RepeatedCommitmentTest extends StandbyTestBase {
 
         assertThat(findDecidingPolicy(second).providers()).containsExactly(3);
         assertThat(findDecidingPolicy(second).customers()).containsExactly(7, 8);
+    }
+
+    @Test
+    void restartKeepsTheRepetitionAfterAMergeOfLaterCustomers() throws IOException {
+        waitUntil(() -> first.getProver(1).getNetwork().history().hasCurrentPartners());
+        startRepetition(true);
+        second.stop();
+        first.stop();
+        // The result of merging a third host's copy, which has a later edit from before the recovery.
+        Policy expected = new Policy(1, asns(3), NONE, asns(7, 8, 9));
+        updateStore(
+                first,
+                network -> network.withCustomerEdits(
+                        network.customerEdits().recordChange(LATER_POLICY, expected, IntStream.empty(), 0, 0)));
+        first.appender = fixture.log::append;
+        first.start();
+        second.start();
+        waitUntil(() -> !hasPendingChange(first) && findDecidingPolicy(first) != null);
+
+        assertThat(findDecidingPolicy(first).providers()).containsExactly(3);
+        assertThat(findDecidingPolicy(first).customers()).containsExactly(7, 8, 9);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void laterLostEpochOfAStandbyOutranksThatOfTheCommitter(boolean hasInterruptedChange) throws IOException {
+        waitUntilReplicated();
+        Directory recovered = fixture.log.getDirectory();
+        first.getProver(1).setPolicy(LOST_POLICY).join();
+        waitUntil(() -> LOST_POLICY.equals(findDecidingPolicy(second)));
+        if (hasInterruptedChange) {
+            interruptChange();
+        } else {
+            first.stop();
+        }
+        Policy expected = new Policy(1, asns(4), NONE, asns(8));
+        second.getProver(1).setPolicy(expected).join();
+        StoredNetwork copy = second.getProver(1).getNetwork();
+        second.stop();
+        forceRecovery(recovered);
+        if (hasInterruptedChange) {
+            // The committer repeats its own lost commitment if the wait for this copy times out.
+            updateStore(first, network -> getLogged().mergeCopy(network, copy, true, false));
+        }
+        second.start();
+        first.start();
+
+        waitUntil(() -> expected.equals(findDecidingPolicy(first)) && expected.equals(findDecidingPolicy(second)));
     }
 
     @Test
