@@ -125,6 +125,7 @@ the [manual](../docs/README.md) describes the present.
 - [audit-ineffective-block](bug-audit-ineffective-block.md): `audit` accepted an appended empty block or a replayed listing, which no replica would store.
 - [audit-single-as](bug-audit-single-as.md): `audit` failed true evidence of an observed path of one AS.
 - [audit-unproven-claims](bug-audit-unproven-claims.md): `audit` confirmed edited evidence and named an innocent leaker, and failed some true evidence.
+- [backup-before-join-stops-enforcement](bug-backup-before-join-stops-enforcement.md): A backup from between `standby add` and the join restores without enforcement, although no host ran 0.3.0.
 - [backup-before-standby-refills-budget](bug-backup-before-standby-refills-budget.md): A backup from before `standby add` refilled what the standby had paid.
 - [backup-before-upgrade-not-marked-restored](bug-backup-before-upgrade-not-marked-restored.md): A committer's backup of 0.3.0 stayed `catching_up` after `standby remove`, or let earlier customers replace a later policy.
 - [backup-omits-enforcement](bug-backup-omits-enforcement.md): Backups omitted the enforcement settings, so a restored report-only node rejected routes.
@@ -188,6 +189,7 @@ the [manual](../docs/README.md) describes the present.
 - [dns-timeout-delays-relay-choice](bug-dns-timeout-delays-relay-choice.md): One relay's name that timed out delayed every choice of relays by 8 s.
 - [dns-timeouts-block-connections](bug-dns-timeouts-block-connections.md): DNS timeouts of a few relays kept a process from opening any connection.
 - [dual-stack-name](bug-dual-stack-name.md): An IPv6-only machine could not connect to a name that also has an IPv4 address.
+- [earlier-lost-epoch-replaces-later](bug-earlier-lost-epoch-replaces-later.md): After a failover and a forced recovery, an earlier lost epoch replaced the later one, and kept its customers.
 - [earlier-mode-wins](bug-earlier-mode-wins.md): An earlier `enforce` on another host overrode a later acknowledged `report-only`.
 - [early-mode-hides-failed-fetch](bug-early-mode-hides-failed-fetch.md): An `enforcement mode` during a `move` hid the failure of the final fetch, so a later mode of a standby of 0.3.0 was silently lost.
 - [early-replacement-stays-ledger-lost](bug-early-replacement-stays-ledger-lost.md): A replacement standby beside a host of 0.3.0 stayed `ledger_lost` if it joined before the removal.
@@ -215,6 +217,7 @@ the [manual](../docs/README.md) describes the present.
 - [failed-write-snapshot](bug-failed-write-snapshot.md): One failed write at a snapshot index dropped an acknowledged commitment on that replica, and forked the log.
 - [fetched-exclusion-trusts-old-standby](bug-fetched-exclusion-trusts-old-standby.md): After its committer's removal, an excluded standby trusted an excluded standby of 0.3.0, and dropped a change of customers.
 - [fetching-standby-shown-as-current](bug-fetching-standby-shown-as-current.md): An excluded standby that kept up by fetching showed itself as `current`, although it stops with its committer.
+- [final-fetch-ends-loss-early](bug-final-fetch-ends-loss-early.md): With three hosts, a move trusted its enforcement settings before it had called the standby of 0.3.0.
 - [final-peer-claims](bug-final-peer-claims.md): Peer claims that did not open were final for their epochs, so `open_peerings` and a late key never reached a verifier that had seen the peering.
 - [first-as-unchecked](bug-first-as-unchecked.md): The first AS was unchecked in one-line collector JSON, and in collector records over the HTTP API.
 - [first-epoch-outdates-backup](bug-first-epoch-outdates-backup.md): The first commitment, which a node makes by itself, outdated a backup from after `init --policy`.
@@ -228,6 +231,7 @@ the [manual](../docs/README.md) describes the present.
 - [frr-lost-routes](bug-frr-lost-routes.md): A burst of leaks, or a graceful restart, made FRR lose valid routes.
 - [full-disk-advises-restore](bug-full-disk-advises-restore.md): A full temporary directory was reported as a damaged store, with the advice to replace it.
 - [full-standby-fails-customer-change](bug-full-standby-fails-customer-change.md): A standby's full disk failed a change of customers that was in effect, and that standby kept the old list.
+- [generation-persists-beside-older-host](bug-generation-persists-beside-older-host.md): After a forced recovery, one change while an upgraded host was down made a host of 0.3.0 lose later changes.
 - [graceful-shutdown-alternative](bug-graceful-shutdown-alternative.md): FRR's `bgp graceful-shutdown` did not drain a prefix with a leak.
 - [half-open-connections](bug-half-open-connections.md): 16 half-open connections at one replica cut a host off from the whole log.
 - [healthy-host-called-unreachable](bug-healthy-host-called-unreachable.md): Concurrent changes of customers were refused because a healthy host was "unreachable".
@@ -311,7 +315,7 @@ the [manual](../docs/README.md) describes the present.
 - [old-disk-trusts-excluded-standby](bug-old-disk-trusts-excluded-standby.md): A committer on an old disk or backup could take an excluded standby for current, and lose acknowledged changes of customers.
 - [old-disk-undoes-reset](bug-old-disk-undoes-reset.md): An old disk undid a budget reset for a querier, despite a current copy of the ledger.
 - [old-standby-confirms-excluded-host](bug-old-standby-confirms-excluded-host.md): A standby of 0.3.0 kept an excluded, upgraded standby deciding routes from replaced customers.
-- [older-third-host-disables-generation](bug-older-third-host-disables-generation.md): Beside a third host of 0.3.0, earlier customers replaced a later policy between two upgraded hosts after a forced recovery.
+- [older-third-host-disables-generation](bug-older-third-host-disables-generation.md): Beside a third host of 0.3.0, earlier customers can replace a later policy between two upgraded hosts after a forced recovery.
 - [one-querier-closes-replaced-budget](bug-one-querier-closes-replaced-budget.md): After a failed host of two is replaced, one querier can exhaust the first host's share for all.
 - [one-querier-closes-shared-budget](bug-one-querier-closes-shared-budget.md): With a standby, one querier within its own limit exhausted the budget for all others.
 - [other-members-aggregate](bug-other-members-aggregate.md): Another confederation member's `as-set` aggregate made a router flap a leak without end.
@@ -371,6 +375,7 @@ the [manual](../docs/README.md) describes the present.
 - [rejoin-names-removed-hosts](bug-rejoin-names-removed-hosts.md): A host with an empty disk waited for ever if its `rejoin.json` named only removed hosts.
 - [rejoin-waits-for-unshared-network](bug-rejoin-waits-for-unshared-network.md): A host with an empty disk hung if one of its networks had no standby.
 - [rejoined-host-enforces](bug-rejoined-host-enforces.md): A host that rejoined from an empty disk enforced in a report-only network.
+- [removal-hides-mode-of-old-standby](bug-removal-hides-mode-of-old-standby.md): A move silently dropped the enforcement mode of a standby of 0.3.0 that had removed the lost committer.
 - [removal-order](bug-removal-order.md): `log replace` removed a running replica before a dead one, and lost the majority.
 - [removal-refills-share](bug-removal-refills-share.md): A removed standby's share of the charges and disclosures was refilled.
 - [removal-waits-for-unsent-copy](bug-removal-waits-for-unsent-copy.md): `standby remove` and `rotate all` never finished if the other host replied but could not call.
@@ -387,6 +392,8 @@ the [manual](../docs/README.md) describes the present.
 - [replica-hung-disk](bug-replica-hung-disk.md): One replica's hung disk blocked `log status` without end, and appends for 10 to 20 s.
 - [replica-revision-outranks-older-host](bug-replica-revision-outranks-older-host.md): After a `log replace` or a forced recovery, earlier customers could replace those of a later change at a host of 0.3.0.
 - [reset-repeats-with-clock-skew](bug-reset-repeats-with-clock-skew.md): After a reset on a host whose clock was ahead, each lost disk refilled the budget.
+- [restart-suspends-mode-after-restore](bug-restart-suspends-mode-after-restore.md): A restart suspends an acknowledged `enforcement mode` on a restored host that is `catching_up`.
+- [restart-voids-repetition](bug-restart-voids-repetition.md): A restart voided the repetition of an acknowledged policy, and kept its customers.
 - [restore-advises-needless-move](bug-restore-advises-needless-move.md): `restore` advised `move --as` on one of the network's own hosts, which would stop the others.
 - [restore-beside-waiting-rejoin](bug-restore-beside-waiting-rejoin.md): `restore` succeeded beside a node that waited in a rejoin, which later exited.
 - [restore-drops-comments](bug-restore-drops-comments.md): `restore --replace` deleted the comments of a `node.toml` whose `[budget]` it tightened.
