@@ -7,6 +7,6 @@ A model found it with separate processes. Release 0.3.0 has it too.
   A failed change had the same epoch as the last commitment, and each host kept its own.
 - **Fix.** A lost commitment outranks a pending one if it has a later epoch and later edits, and its host has stored the pending root. Of two lost commitments with one epoch, the one with the later edits wins.
 - **Failed attempt.** Looking for that root only among the dropped commitments missed the direct predecessor, which the store still holds.
-- **Remains.** By the code, a committer that gets no copy within its wait repeats its own lost commitment, and may thereby discard a later one of a host that is down.
+- **Remains.** A committer that gets no copy within its wait [discards the later commitment of a host that is down](bug-start-order-discards-later-policy.md).
 - **Cost.** No format or protocol changes. Speed was not measured.
 - **Test.** `RepeatedCommitmentTest.laterLostEpochOfAStandby…`.
