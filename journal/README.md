@@ -210,6 +210,8 @@ the [manual](../docs/README.md) describes the present.
 - [evidence-misses-prepended-path](bug-evidence-misses-prepended-path.md): A request for a listed leak's evidence missed its link tokens if the path had prepends.
 - [evidence-waits-for-hung-disk](bug-evidence-waits-for-hung-disk.md): With a hung disk, each `verify?evidence=true` without communities took 2 s.
 - [exemption-test-deadline](bug-exemption-test-deadline.md): A test had to observe every router within an exemption of 20 s.
+- [failed-change-outranks-later-customers](bug-failed-change-outranks-later-customers.md): After a failover and a forced recovery, a failed change of providers is committed although a change of customers followed it.
+- [failed-change-outranks-sealing-change](bug-failed-change-outranks-sealing-change.md): After a failover and a forced recovery, a failed change of providers is committed in place of a later change of sealing.
 - [failed-change-returns-after-rejoin](bug-failed-change-returns-after-rejoin.md): A failed change replaced a later acknowledged policy when the committer rejoined from an empty disk.
 - [failed-customer-change-returns](bug-failed-customer-change-returns.md): A failed change of customers could apply after a later acknowledged change.
 - [failed-rotation-overwrites-profile](bug-failed-rotation-overwrites-profile.md): A `rotate credential` that failed had already replaced the only copy of the working credential.
@@ -276,6 +278,7 @@ the [manual](../docs/README.md) describes the present.
 - [lookup-blocks-api](bug-lookup-blocks-api.md): Four bad look-ups with the router credential blocked the operator's API for minutes.
 - [lookup-hits-spend-claim-rounds](bug-lookup-hits-spend-claim-rounds.md): A route over a peering was `unknown (timeout)` at once, despite its tokens, if other routes' lookups of that link hit meanwhile.
 - [lossy-datagram-path](bug-lossy-datagram-path.md): A UDP path between relays stayed in use however many datagrams it lost.
+- [lost-epoch-undoes-sealing-change](bug-lost-epoch-undoes-sealing-change.md): After a failover and a forced recovery, an earlier lost epoch undoes a change of sealing.
 - [lost-fence-outranks-later-customers](bug-lost-fence-outranks-later-customers.md): After a forced recovery, an earlier list of customers or a lost policy replaced a later acknowledged change.
 - [lost-listing](bug-lost-listing.md): After a forced recovery that lost a listing, no member could change its policy.
 - [lost-replica-revision-outranks-later-customers](bug-lost-replica-revision-outranks-later-customers.md): If a forced recovery also lost a `log replace`, earlier customers could replace those of a later `policy set`.
@@ -376,6 +379,7 @@ the [manual](../docs/README.md) describes the present.
 - [rejoin-waits-for-unshared-network](bug-rejoin-waits-for-unshared-network.md): A host with an empty disk hung if one of its networks had no standby.
 - [rejoined-host-enforces](bug-rejoined-host-enforces.md): A host that rejoined from an empty disk enforced in a report-only network.
 - [removal-hides-mode-of-old-standby](bug-removal-hides-mode-of-old-standby.md): A move silently dropped the enforcement mode of a standby of 0.3.0 that had removed the lost committer.
+- [removal-hides-standby-added-after-backup](bug-removal-hides-standby-added-after-backup.md): A move from a backup taken before `standby add` silently drops the mode of a standby of 0.3.0 that had removed the backup's host.
 - [removal-order](bug-removal-order.md): `log replace` removed a running replica before a dead one, and lost the majority.
 - [removal-refills-share](bug-removal-refills-share.md): A removed standby's share of the charges and disclosures was refilled.
 - [removal-waits-for-unsent-copy](bug-removal-waits-for-unsent-copy.md): `standby remove` and `rotate all` never finished if the other host replied but could not call.
@@ -448,6 +452,7 @@ the [manual](../docs/README.md) describes the present.
 - [standby-keeps-pending-commitment-after-recovery](bug-standby-keeps-pending-commitment-after-recovery.md): After a forced recovery, a standby could keep a commitment pending that the committer had dropped.
 - [standby-tests-race-the-log](bug-standby-tests-race-the-log.md): Two tests of standbys failed now and then, because they did not wait for an append.
 - [standby-waits-for-first-host](bug-standby-waits-for-first-host.md): After a second admission or a forced recovery, a current host waited for one that was gone.
+- [start-order-discards-later-policy](bug-start-order-discards-later-policy.md): After a forced recovery, a committer that starts alone discards the later policy of a host that is down.
 - [stop-logs-rejected-execution](bug-stop-logs-rejected-execution.md): A stop with a change in flight logged a `RejectedExecutionException` as an error.
 - [store-without-checksum](bug-store-without-checksum.md): One flipped bit in `node.db` replaced all link tokens while the node was `ready`.
 - [strict-mode-fails-open](bug-strict-mode-fails-open.md): Strict mode installed proven leaks past the limit, and on a node without the log.
@@ -457,6 +462,7 @@ the [manual](../docs/README.md) describes the present.
 - [suspension-ignores-tcp-loss](bug-suspension-ignores-tcp-loss.md): At 10% loss, relays gave up UDP for a TCP connection that lost as much.
 - [tab-before-weight](bug-tab-before-weight.md): A tab before a table's weight made the weight the path's first AS.
 - [takeover-voids-acknowledged-customer](bug-takeover-voids-acknowledged-customer.md): A concurrent change at a standby deleted an acknowledged customer.
+- [takeover-voids-repetition](bug-takeover-voids-repetition.md): After a forced recovery, a takeover voids the repetition of an acknowledged policy, and keeps later customers.
 - [test-port-races](bug-test-port-races.md): Five test classes bound a port that they had probed and released, so another socket could take it.
 - [tests-fail-on-stalls](bug-tests-fail-on-stalls.md): A stalled process failed `SealedAnswersTest`, `BenchTest` and `StandbyLabTest` without a product bug.
 - [third-host-refills-share](bug-third-host-refills-share.md): Adding a third host refilled one charge.
@@ -480,6 +486,7 @@ the [manual](../docs/README.md) describes the present.
 - [update-delay-waits-for-node](bug-update-delay-waits-for-node.md): With FRR's `update-delay`, a router that starts while a node is down has no route for the whole delay (open).
 - [upgrade-step-crashes-frr](bug-upgrade-step-crashes-frr.md): The upgrade step that deleted FRR's `HOPPROOF` lists and maps crashed FRR 10.3.
 - [upgrade-step-empties-kernel-table](bug-upgrade-step-empties-kernel-table.md): The upgrade step that deleted FRR's `HOPPROOF` maps could empty the kernel table.
+- [upgrade-step-replaces-own-policy](bug-upgrade-step-replaces-own-policy.md): The upgrade step for FRR replaced the operator's own policy with the example's.
 - [upgrade-suspends-sealing](bug-upgrade-suspends-sealing.md): After an upgrade from 0.2.0, a standby suspended sealing for an old host that did not exist.
 - [upgrade-test-shallow-clone](bug-upgrade-test-shallow-clone.md): The upgrade test failed in a shallow clone, and covered only 0.2.0.
 - [upgraded-settings-lost-at-move](bug-upgraded-settings-lost-at-move.md): Current enforcement settings that 0.3.0 had written counted as lost at a `move`, once a standby was added.

@@ -518,5 +518,10 @@ An upgraded partner therefore shows them too: withholding them would lose acknow
 
 No period failed twice, and the earlier 56% did not recur. Overload is the likely cause of the two failures, but no quiet machine was available to show it.
 
+A fourth run, at c133f3f0, had a quieter machine: a load average of 4 to 34, most of it the run's own. Every period with a tolerated fault or none had 100% in time, and failover took at most 605 ms.
+It **failed** as before, on 96 changes that were not atomic: 95 were sent to a host of 0.2.0, and one to a host around its upgrade. 42 were first read at 0.4.0.
+
+## The reproductions
+
 Of the 143 reproductions that models wrote for 72a28ff1, 138 passed at be1ae01f, and 142 at fe8b8a81. The one that fails shows a known issue: FRR keeps a leak in an oversized UPDATE.
 Two pass only because the node now leaves those prefixes alone and alerts: `bgp suppress-fib-pending`, and an `as-set` aggregate without its route map.
