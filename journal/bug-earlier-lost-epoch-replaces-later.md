@@ -8,5 +8,7 @@ A model found it with separate processes. Release 0.3.0 has it too.
 - **Fix.** A lost commitment outranks a pending one if it has a later epoch and later edits, and its host has stored the pending root. Of two lost commitments with one epoch, the one with the later edits wins.
 - **Failed attempt.** Looking for that root only among the dropped commitments missed the direct predecessor, which the store still holds.
 - **Remains.** A committer that gets no copy within its wait [discards the later commitment of a host that is down](bug-start-order-discards-later-policy.md).
+  An earlier epoch still [undoes a change of sealing](bug-lost-epoch-undoes-sealing-change.md), and a failed change [outranks later customers](bug-failed-change-outranks-later-customers.md).
+  Since this fix, it also [outranks a change of sealing](bug-failed-change-outranks-sealing-change.md).
 - **Cost.** No format or protocol changes. Speed was not measured.
 - **Test.** `RepeatedCommitmentTest.laterLostEpochOfAStandby…`.

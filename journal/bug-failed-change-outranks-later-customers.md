@@ -1,8 +1,8 @@
 # After a failover and a forced recovery, a failed change of providers is committed although a change of customers followed it
 
-A model suspected it while testing with separate processes, and it shows with hosts in one test process. It is open.
+A model found it on real processes at 257e2a21. It is open. On release 0.3.0, both hosts stay `catching_up` instead.
 
-- **Symptom.** The committer acknowledged a policy, and stopped before the append of the next. Its standby took over and changed only the customers. After the recovery the network had the providers of the failed change.
+- **Symptom.** The committer acknowledged a policy, and stopped before the append of the next. Its standby took over and changed only the customers. After the recovery the network had the providers of the failed change, and the last customers.
   Without the interrupted change it has the last acknowledged policy.
 - **Cause.** By the code, the failed change passes for a lost commitment. `LoggedNetwork.isLaterRow` compares only the commitments' epochs and edits, and a change of customers alone is in no commitment.
 - **Attempts.** None.

@@ -1,6 +1,6 @@
 # A move from a backup taken before `standby add` silently drops the mode of a standby of 0.3.0 that had removed the backup's host
 
-A model found it by reading the code, and reproduced it with hosts in one test process. It is open.
+A model found it by reading the code, and reproduced it with hosts in one test process. Another showed it on real processes at 257e2a21, with a standby of 0.3.0. It is open.
 
 - **Symptom.** The standby removed the lost committer, saved `report_only` and was lost too. After a move from the backup and `rotate all`, the new host had neither that mode nor settings marked as lost.
   A backup that lists the standby marks them as lost.

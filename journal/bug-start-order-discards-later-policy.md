@@ -1,6 +1,6 @@
 # After a forced recovery, a committer that starts alone discards the later policy of a host that is down
 
-A model found it by reading the code, and reproduced it with hosts in one test process. It is open.
+A model found it by reading the code, and reproduced it with hosts in one test process. Another showed it on real processes at 257e2a21. It is open. On release 0.3.0, both hosts stay `catching_up` instead.
 
 - **Symptom.** The first host stored one lost epoch, and the standby acknowledged another while that host was down. After the recovery the first host started alone, and then the standby.
   Both ended with the earlier policy, although nobody had made a change. If the standby starts first, both end with the later one.

@@ -1,6 +1,7 @@
 package org.hopproof.transport;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.hopproof.transport.TransportFixture.answered;
 
 import java.nio.ByteBuffer;
@@ -19,6 +20,7 @@ import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import org.hopproof.net.KnownIssue;
 import org.hopproof.net.Polling;
 import org.hopproof.relay.link.Frames;
 import org.hopproof.relay.link.RoundTripEstimator;
@@ -412,6 +414,46 @@ class SlowRelayTest {
             });
 
             assertThat(hasEnded).isEqualTo(isEndExpected);
+        }
+    }
+
+    /** Any exception becomes a failed assertion, which is all that {@link KnownIssue} excuses. */
+    @Test
+    @KnownIssue
+    void recurringDetourOutlastsTheIntervalBetweenDelays() {
+        assertThatCode(() -> assertThat(isDetourKeptAfterDelays(4))
+                        .as("the detour is kept")
+                        .isTrue())
+                .doesNotThrowAnyException();
+    }
+
+    /** The initial route loses a comparison every 2.5 s, and ties with the detour at the check a second later. */
+    private static boolean isDetourKeptAfterDelays(int delayCount) throws Exception {
+        try (TransportFixture fixture = new TransportFixture(4)) {
+            TestHost querier = fixture.startHost(1, 0, 1);
+            Peer peer = querier.endpoint.peers.findPeer(
+                    fixture.startHost(PROVER, 2, 3).getHostIndex());
+            Destination destination = new Destination(peer, 0, 0);
+            Polling.waitUntil(() ->
+                    callWithLinks(querier, links -> links.findReadyLink(0) != null && links.findReadyLink(1) != null));
+
+            return callWithLinks(querier, links -> {
+                destination.chooseRoute(links, 0);
+                Route initialRoute = new Route(destination.localRelay, destination.remoteRelay);
+                Route detourRoute = new Route(1 - destination.localRelay, destination.remoteRelay);
+                for (int delay = 0; delay < delayCount; delay++) {
+                    finishComparison(destination, links, detourRoute, delay * 2_500);
+                    assertThat(new Route(destination.localRelay, destination.remoteRelay))
+                            .isEqualTo(detourRoute);
+                    int checkMillis = delay * 2_500 + 1_001;
+                    destination.startComparison(links, true, checkMillis);
+                    destination.recordReplyRoute(initialRoute, true, checkMillis);
+                    destination.recordReplyRoute(detourRoute, true, checkMillis);
+                    destination.advanceSearch(Timing.RETRY_MILLIS + 1, checkMillis);
+                    destination.chooseRoute(links, checkMillis);
+                }
+                return detourRoute.hasRelays(destination.localRelay, destination.remoteRelay);
+            });
         }
     }
 
