@@ -369,6 +369,7 @@ the [manual](../docs/README.md) describes the present.
 - [recovery-splits-change](bug-recovery-splits-change.md): A forced recovery undid the providers of an acknowledged change, and kept its customers.
 - [recovery-stops-intact-network](bug-recovery-stops-intact-network.md): A forced recovery that lost two epochs, or a key rotation, stopped a network whose disk was intact.
 - [recovery-undoes-first-sealing-change](bug-recovery-undoes-first-sealing-change.md): A forced recovery undid `sealing disable` of a network that had never changed the policy of `init --policy`.
+- [recurring-delay-ends-detour](bug-recurring-delay-ends-detour.md): Brief delays that recur on one route cause timeouts each time, although another route is healthy.
 - [refund-before-checkpoint](bug-refund-before-checkpoint.md): A standby was refunded for a charge that the other host could still lose to an old disk.
 - [refused-expiring-bundle-not-fetched](bug-refused-expiring-bundle-not-fetched.md): A relay did not fetch the previous tokens' answers that it had once refused, though it had spare memory again.
 - [refused-route-never-verified](bug-refused-route-never-verified.md): A router's route that was refused at the limit of watched routes was never verified again (partly open).

@@ -516,12 +516,25 @@ Three runs at 5,000 updates a second upgraded two machines from 0.2.0, on the sa
 Every such change was sent to a host of 0.2.0, and none to one of 0.4.0. That release saves a change's customers at once, and replicates them in the same form as an acknowledged change of customers alone.
 An upgraded partner therefore shows them too: withholding them would lose acknowledged changes. The remedy is an upgrade step, to send policy changes to an upgraded host.
 
-No period failed twice, and the earlier 56% did not recur. Overload is the likely cause of the two failures, but no quiet machine was available to show it.
+No period failed twice, and the earlier 56% did not recur. Overload is the likely cause of the two failures.
 
 A fourth run, at c133f3f0, had a quieter machine: a load average of 4 to 34, most of it the run's own. Every period with a tolerated fault or none had 100% in time, and failover took at most 605 ms.
 It **failed** as before, on 96 changes that were not atomic: 95 were sent to a host of 0.2.0, and one to a host around its upgrade. 42 were first read at 0.4.0.
 
 ## The reproductions
 
-Of the 143 reproductions that models wrote for 72a28ff1, 138 passed at be1ae01f, and 142 at fe8b8a81. The one that fails shows a known issue: FRR keeps a leak in an oversized UPDATE.
+Of the 143 reproductions that models wrote for 72a28ff1, 138 passed at be1ae01f, and 142 at each of fe8b8a81, cd0233c6 and 257e2a21. The one that fails shows a known issue: FRR keeps a leak in an oversized UPDATE.
 Two pass only because the node now leaves those prefixes alone and alerts: `bgp suppress-fib-pending`, and an `as-set` aggregate without its route map.
+
+## A recorded history with another checker
+
+A model that wrote none of the product recorded 5 networks on 10 hosts under single and overlapping faults, a power loss and a forced recovery, and checked the record with its own checker.
+That checker detects 17 of 17 planted errors.
+
+| Build | Updates | Acknowledged changes | Faults | Violations |
+|---|---|---|---|---|
+| 0.3.0 | 93,364 | 393 | 64 | 447 |
+| 863cd0c4, four runs | 311,055 | 1,440 | 250 | 4, all of [one bug](bug-pending-repetition-shows-half-change.md) |
+| 257e2a21 | 73,596 | 322 | 60 | 0 |
+
+It does not judge availability. In the last run, at a load average of about 50, the phases with faults had at least 99.76% in time, and the phase that stops and restores a network's only host 92.6%.
