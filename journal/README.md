@@ -213,6 +213,7 @@ the [manual](../docs/README.md) describes the present.
 - [failed-change-outranks-later-customers](bug-failed-change-outranks-later-customers.md): After a failover and a forced recovery, a failed change of providers is committed although a change of customers followed it.
 - [failed-change-outranks-sealing-change](bug-failed-change-outranks-sealing-change.md): After a failover and a forced recovery, a failed change of providers is committed in place of a later change of sealing.
 - [failed-change-returns-after-rejoin](bug-failed-change-returns-after-rejoin.md): A failed change replaced a later acknowledged policy when the committer rejoined from an empty disk.
+- [failed-change-returns-beside-older-host](bug-failed-change-returns-beside-older-host.md): A change of customers that failed at a standby of 0.3.0 can take effect after later acknowledged changes (open).
 - [failed-customer-change-returns](bug-failed-customer-change-returns.md): A failed change of customers could apply after a later acknowledged change.
 - [failed-rotation-overwrites-profile](bug-failed-rotation-overwrites-profile.md): A `rotate credential` that failed had already replaced the only copy of the working credential.
 - [failed-starts-stop-standby](bug-failed-starts-stop-standby.md): Two failed starts of the committer stopped its healthy standby.

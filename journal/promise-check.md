@@ -500,7 +500,10 @@ Then `promises/run-local` ran three times, on one machine of 32 cores that other
 In the first run one key rotation [never finished](bug-rotation-restarted-by-takeovers.md), which the checker does not count as a violation.
 
 A later run at 46cd1ef7, with two machines upgraded from 0.3.0, **failed on availability** and on nothing else. Three periods had 81.4%, 99.4% and 99.85% in time.
-The machine's load average was 40 to 106, and the recorder itself stalled for 157 to 337 ms in those periods. That is the likely cause, but no quiet run has shown it.
+The machine's load average was 40 to 106, and the recorder itself stalled for 157 to 337 ms in those periods. That is the likely cause.
+
+The same run at 84b2694c had the machine to itself: 2,063,887 results, 1,338 acknowledged changes of 1,595, 100% in time in every period with a tolerated fault or none, and failover within 598 ms.
+It **failed** on one violation: a [change that had failed at a host of 0.3.0](bug-failed-change-returns-beside-older-host.md) took effect late.
 
 ### Beside 0.2.0
 
