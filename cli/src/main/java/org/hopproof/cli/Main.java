@@ -26,7 +26,7 @@ import picocli.CommandLine.ScopeType;
 @Command(
         name = "hopproof",
         description = "Verifies AS paths for route leaks against secret, committed policies.",
-        version = "hopproof 0.4.0",
+        version = "hopproof 0.5.0",
         mixinStandardHelpOptions = true,
         scope = ScopeType.INHERIT)
 public final class Main {
