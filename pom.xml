@@ -27,11 +27,13 @@
     <module>formats</module>
     <module>client</module>
     <module>router</module>
+    <module>leaks</module>
     <module>http</module>
     <module>daemon</module>
     <module>cli</module>
     <module>lab</module>
     <module>lab-cli</module>
+    <module>integration-tests</module>
     <module>promises</module>
     <module>benchmarks</module>
     <module>known-issues</module>
@@ -40,6 +42,7 @@
   <properties>
     <maven.compiler.release>17</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
+    <protobuf.version>4.36.2</protobuf.version>
     <errorprone.options>-Xplugin:ErrorProne -XepDisableWarningsInGeneratedCode -XepExcludedPaths:.*/target/.* -Xep:ArrayRecordComponent:OFF -Xep:EnumOrdinal:OFF -Xep:FutureReturnValueIgnored:OFF -Xep:MissingSummary:OFF</errorprone.options>
     <!-- Most tests wait for processes and timeouts, so classes run side by side: one JVM for each 5 cores. -->
     <forkCount>0.2C</forkCount>
@@ -78,6 +81,11 @@
         <groupId>org.slf4j</groupId>
         <artifactId>slf4j-simple</artifactId>
         <version>2.0.20</version>
+      </dependency>
+      <dependency>
+        <groupId>org.xerial</groupId>
+        <artifactId>sqlite-jdbc</artifactId>
+        <version>3.54.1.0</version>
       </dependency>
     </dependencies>
   </dependencyManagement>
@@ -164,6 +172,43 @@
   </build>
 
   <profiles>
+    <!-- Generates the messages of each module that has schemas. -->
+    <profile>
+      <id>protobuf</id>
+      <activation>
+        <file>
+          <exists>${basedir}/src/main/protobuf</exists>
+        </file>
+      </activation>
+      <dependencies>
+        <dependency>
+          <groupId>com.google.protobuf</groupId>
+          <artifactId>protobuf-javalite</artifactId>
+          <version>${protobuf.version}</version>
+        </dependency>
+      </dependencies>
+      <build>
+        <plugins>
+          <plugin>
+            <groupId>io.github.ascopes</groupId>
+            <artifactId>protobuf-maven-plugin</artifactId>
+            <version>3.10.3</version>
+            <configuration>
+              <protocVersion>${protobuf.version}</protocVersion>
+              <liteOnly>true</liteOnly>
+              <ignoreProjectDependencies>true</ignoreProjectDependencies>
+            </configuration>
+            <executions>
+              <execution>
+                <goals>
+                  <goal>generate</goal>
+                </goals>
+              </execution>
+            </executions>
+          </plugin>
+        </plugins>
+      </build>
+    </profile>
     <!-- Formatter, Error Prone and NullAway. The launcher script skips them with -Dquick. -->
     <profile>
       <id>checks</id>

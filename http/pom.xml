@@ -8,12 +8,12 @@
     <version>0.5.0</version>
   </parent>
   <artifactId>hopproof-http</artifactId>
-  <description>The HTTP API, its client and the page, with the leak tracker and the ASPA source that they report on</description>
+  <description>The HTTP API, its client and the page</description>
 
   <dependencies>
     <dependency>
       <groupId>org.hopproof</groupId>
-      <artifactId>hopproof-client</artifactId>
+      <artifactId>hopproof-leaks</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

@@ -8,13 +8,11 @@
     <version>0.5.0</version>
   </parent>
   <artifactId>hopproof-lab-cli</artifactId>
-  <description>The lab's commands, the release archive and the tests that run real processes</description>
+  <description>The lab's commands and the release archive</description>
 
   <properties>
     <!-- Holds hopproof.jar, whose manifest names lib/ and the optional lab/. -->
     <installation.directory>${project.basedir}/../cli/target</installation.directory>
-    <!-- Tests on real routers mostly wait for BGP. -->
-    <test.threadsPerCore>0.5</test.threadsPerCore>
   </properties>
 
   <dependencies>
@@ -29,52 +27,11 @@
       <artifactId>hopproof-cli</artifactId>
       <version>${project.version}</version>
     </dependency>
-    <dependency>
-      <groupId>org.hopproof</groupId>
-      <artifactId>hopproof-cli</artifactId>
-      <version>${project.version}</version>
-      <type>test-jar</type>
-      <scope>test</scope>
-    </dependency>
-    <dependency>
-      <groupId>com.tngtech.archunit</groupId>
-      <artifactId>archunit</artifactId>
-      <version>1.5.1</version>
-      <scope>test</scope>
-    </dependency>
-    <dependency>
-      <groupId>org.seleniumhq.selenium</groupId>
-      <artifactId>selenium-chrome-driver</artifactId>
-      <version>4.53.0</version>
-      <scope>test</scope>
-    </dependency>
-    <dependency>
-      <groupId>org.hopproof</groupId>
-      <artifactId>hopproof-formats</artifactId>
-      <version>${project.version}</version>
-      <type>test-jar</type>
-      <scope>test</scope>
-    </dependency>
-    <dependency>
-      <groupId>org.hopproof</groupId>
-      <artifactId>hopproof-net</artifactId>
-      <version>${project.version}</version>
-      <type>test-jar</type>
-      <scope>test</scope>
-    </dependency>
   </dependencies>
 
   <build>
     <finalName>hopproof-lab-cli</finalName>
     <plugins>
-      <plugin>
-        <artifactId>maven-surefire-plugin</artifactId>
-        <configuration>
-          <systemPropertyVariables>
-            <hopproof.lab.outputDirectory>${project.build.directory}/lab-output</hopproof.lab.outputDirectory>
-          </systemPropertyVariables>
-        </configuration>
-      </plugin>
       <plugin>
         <artifactId>maven-jar-plugin</artifactId>
         <executions>
@@ -112,7 +69,7 @@
     </plugins>
   </build>
   <profiles>
-    <!-- The release archive, and the tests that unpack it (*IT). The launcher script skips both with -Dquick. -->
+    <!-- The release archive. The launcher script skips it with -Dquick. -->
     <profile>
       <id>release</id>
       <activation>
@@ -143,25 +100,6 @@
                   <overrideGid>0</overrideGid>
                   <overrideUserName>root</overrideUserName>
                   <overrideGroupName>root</overrideGroupName>
-                </configuration>
-              </execution>
-            </executions>
-          </plugin>
-          <plugin>
-            <artifactId>maven-surefire-plugin</artifactId>
-            <executions>
-              <!-- All of this module's tests wait for the archive, so that *IT run beside the others. -->
-              <execution>
-                <id>default-test</id>
-                <phase>integration-test</phase>
-                <configuration>
-                  <includes>
-                    <include>*Test</include>
-                    <include>*IT</include>
-                  </includes>
-                  <systemPropertyVariables>
-                    <hopproof.archive>${installation.directory}/hopproof-${project.version}.tar.gz</hopproof.archive>
-                  </systemPropertyVariables>
                 </configuration>
               </execution>
             </executions>

@@ -8,7 +8,7 @@
     <version>0.5.0</version>
   </parent>
   <artifactId>hopproof-net</artifactId>
-  <description>Sockets, pinned TLS, clocks and durable files, shared by the log and the node</description>
+  <description>Sockets, pinned TLS, RPC, clocks and durable files, shared by the log and the node</description>
 
   <dependencies>
     <dependency>
@@ -65,6 +65,12 @@
     <dependency>
       <groupId>org.slf4j</groupId>
       <artifactId>slf4j-api</artifactId>
+    </dependency>
+    <!-- Only for Database, so that the Java client does not need it. -->
+    <dependency>
+      <groupId>org.xerial</groupId>
+      <artifactId>sqlite-jdbc</artifactId>
+      <optional>true</optional>
     </dependency>
   </dependencies>
 </project>

@@ -12,7 +12,7 @@ import java.util.function.Supplier;
 import org.hopproof.core.path.Role;
 import org.hopproof.core.path.Update;
 import org.hopproof.core.policy.Policy;
-import org.hopproof.daemon.PrivateFederation;
+import org.hopproof.daemon.warmup.PrivateFederation;
 import org.hopproof.http.api.ApiClient;
 import org.hopproof.http.api.NetworkStatus;
 import org.hopproof.net.Environment;

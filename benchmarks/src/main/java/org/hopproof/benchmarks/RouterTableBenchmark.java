@@ -12,7 +12,7 @@ import java.util.concurrent.locks.LockSupport;
 import org.hopproof.core.path.Role;
 import org.hopproof.core.path.Update;
 import org.hopproof.core.policy.Policy;
-import org.hopproof.daemon.PrivateFederation;
+import org.hopproof.daemon.warmup.PrivateFederation;
 import org.hopproof.formats.bgp.Family;
 import org.hopproof.net.Address;
 import org.hopproof.net.Environment;

@@ -15,7 +15,7 @@ import java.util.Map;
 import java.util.Random;
 import org.hopproof.core.BadInputException;
 import org.hopproof.core.policy.Policy;
-import org.hopproof.daemon.PrivateFederation;
+import org.hopproof.daemon.warmup.PrivateFederation;
 import org.hopproof.formats.evidence.EvidenceAudit;
 import org.hopproof.log.audit.LogHistory;
 import org.hopproof.net.Environment;

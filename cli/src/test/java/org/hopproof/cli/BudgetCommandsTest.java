@@ -14,7 +14,7 @@ import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.hopproof.core.policy.Policy;
-import org.hopproof.daemon.PrivateFederation;
+import org.hopproof.daemon.warmup.PrivateFederation;
 import org.hopproof.http.api.ApiClient;
 import org.hopproof.http.api.ApiException;
 import org.hopproof.net.Environment;

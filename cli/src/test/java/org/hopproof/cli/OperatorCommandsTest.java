@@ -9,7 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.hopproof.core.policy.Policy;
-import org.hopproof.daemon.PrivateFederation;
+import org.hopproof.daemon.warmup.PrivateFederation;
 import org.hopproof.http.api.ApiClient;
 import org.hopproof.net.Environment;
 import org.hopproof.net.Json;

@@ -14,7 +14,7 @@ import org.hopproof.core.path.LinkTokens;
 import org.hopproof.core.path.Role;
 import org.hopproof.core.path.Update;
 import org.hopproof.core.policy.Policy;
-import org.hopproof.daemon.PrivateFederation;
+import org.hopproof.daemon.warmup.PrivateFederation;
 import org.hopproof.formats.text.JsonValues;
 import org.hopproof.formats.text.UpdateJson;
 import org.hopproof.gateway.client.ClientProfile;

@@ -13,8 +13,8 @@ import java.util.List;
 import java.util.Map;
 import org.hopproof.core.BadInputException;
 import org.hopproof.http.api.HttpSettings;
-import org.hopproof.http.aspa.AspaSettings;
-import org.hopproof.http.leak.LeakSettings;
+import org.hopproof.leaks.LeakSettings;
+import org.hopproof.leaks.aspa.AspaSettings;
 import org.hopproof.log.directory.HostRoute;
 import org.hopproof.net.Address;
 import org.hopproof.net.DurableFiles;
@@ -84,7 +84,7 @@ public final class NodeConfig {
     private Path baseDirectory = Path.of("");
 
     /** Returns the defaults, for a node that has no configuration file and keeps all its files in {@code directory}. */
-    static NodeConfig createInDirectory(Path directory) {
+    public static NodeConfig createInDirectory(Path directory) {
         NodeConfig config = new NodeConfig();
         config.baseDirectory = directory.toAbsolutePath();
         config.dataDirectory = config.baseDirectory.toString();

@@ -23,7 +23,7 @@ import org.hopproof.router.session.RouterStatus;
 import org.slf4j.Logger;
 
 /** A host's BGP and BMP listeners, with the threads that run their sessions. Thread-safe. */
-final class RouterServer implements AutoCloseable {
+public final class RouterServer implements AutoCloseable {
     /** BMP listeners and networks' BGP speakers take the loops in turn. A loop's thread starts only when it gets one. */
     private static final int THREAD_COUNT = 8;
 
@@ -34,19 +34,19 @@ final class RouterServer implements AutoCloseable {
     private final Host host;
     private final Logger log;
 
-    RouterServer(Host host, Logger log) {
+    public RouterServer(Host host, Logger log) {
         this.host = host;
         this.log = log;
         memory = RouterMemory.createForHeap(host.getHeapBudget());
     }
 
-    RouterListener listen(BgpSettings settings, Consumer<EnforcedRouter> routerRegistry) throws IOException {
+    public RouterListener listen(BgpSettings settings, Consumer<EnforcedRouter> routerRegistry) throws IOException {
         BgpSpeaker speaker = speakersByAsn.computeIfAbsent(
                 settings.asn(), asn -> new BgpSpeaker(createContext(getNode("bgp", asn))));
         return addListener(speaker.startListener(settings, routerRegistry));
     }
 
-    RouterListener listen(BmpSettings settings) throws IOException {
+    public RouterListener listen(BmpSettings settings) throws IOException {
         Node node = getNode("bmp", settings.asn());
         return addListener(BmpListener.start(settings, node.getProver()::isNeighborListed, createContext(node)));
     }
@@ -68,11 +68,11 @@ final class RouterServer implements AutoCloseable {
         return RouterContext.create(node.getVerifier(), transport, memory, log);
     }
 
-    Transport getTransport() {
+    public Transport getTransport() {
         return transport;
     }
 
-    List<RouterStatus> getStatuses() {
+    public List<RouterStatus> getStatuses() {
         return listeners.stream()
                 .flatMap(listener -> listener.getStatuses().stream())
                 .toList();

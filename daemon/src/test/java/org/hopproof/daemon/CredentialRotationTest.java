@@ -10,6 +10,7 @@ import org.hopproof.core.path.Role;
 import org.hopproof.core.path.Update;
 import org.hopproof.core.policy.Policy;
 import org.hopproof.core.verdict.Verdict;
+import org.hopproof.daemon.warmup.PrivateFederation;
 import org.hopproof.gateway.client.ClientProfile;
 import org.hopproof.gateway.client.VerifyClient;
 import org.hopproof.http.api.ApiClient;

@@ -6,6 +6,7 @@ import io.netty.channel.EventLoop;
 import java.time.Duration;
 import java.util.List;
 import org.hopproof.core.policy.Policy;
+import org.hopproof.daemon.warmup.PrivateFederation;
 import org.hopproof.gateway.client.ClientProfile;
 import org.hopproof.gateway.client.StreamClient;
 import org.hopproof.log.client.InMemoryLog;

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.time.Duration;
-import org.hopproof.prover.store.Database;
+import org.hopproof.net.Database;
 import org.hopproof.prover.store.NodeStore;
 import org.junit.jupiter.api.Test;
 

@@ -16,17 +16,17 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
 import org.hopproof.core.policy.Policy;
-import org.hopproof.log.directory.Binary;
-import org.hopproof.log.directory.HostRecord;
-import org.hopproof.log.wire.Method;
-import org.hopproof.log.wire.RpcClient;
-import org.hopproof.log.wire.RpcServer;
+import org.hopproof.net.Binary;
 import org.hopproof.net.Clock;
 import org.hopproof.net.Environment;
 import org.hopproof.net.FileTrees;
+import org.hopproof.net.HostRecord;
 import org.hopproof.net.KnownIssue;
 import org.hopproof.net.Transport;
+import org.hopproof.net.rpc.RpcClient;
+import org.hopproof.net.rpc.RpcServer;
 import org.hopproof.prover.ProverFixture.TestHost;
+import org.hopproof.prover.replication.HostMethod;
 import org.hopproof.prover.replication.MoveFile;
 import org.hopproof.prover.replication.SharedSettings;
 import org.hopproof.prover.store.NodeStore;
@@ -39,7 +39,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class MoveFileTest extends StandbyTestBase {
     /** Replies as version 0.3.0 does, and adopts a copy of its secrets under that version's rule. */
-    private final class LegacyHost implements RpcServer.Session {
+    private final class LegacyHost implements RpcServer.Session<HostMethod> {
         volatile StoredNetwork network;
 
         LegacyHost(StoredNetwork network) {
@@ -52,14 +52,14 @@ class MoveFileTest extends StandbyTestBase {
         }
 
         @Override
-        public CompletableFuture<ByteBuf> handleRequest(Method method, byte[] payload) {
+        public CompletableFuture<ByteBuf> handleRequest(HostMethod method, byte[] payload) {
             ByteBuf response = Unpooled.buffer();
-            if (method == Method.READ_NETWORKS) {
+            if (method == HostMethod.READ_NETWORKS) {
                 Binary.writeList(
                         response.writeByte(2),
                         List.of(network),
                         (copy, output) -> copy.writeTo(output, StoredNetwork.Format.RELEASE_0_3));
-            } else if (method == Method.REPLICATE) {
+            } else if (method == HostMethod.REPLICATE) {
                 // The version, a process id and two absent ledgers.
                 response.writeByte(payload[0]).writeLong(1).writeZero(2);
                 // The version, the process id, the height, two flags and the version of the list precede the list.
@@ -83,7 +83,7 @@ class MoveFileTest extends StandbyTestBase {
         byte[] push = """
                 {"version": 1, "networks": {"1": {"mode": {"changed_millis": 1, "value": "report_only"}}}}""".getBytes(StandardCharsets.UTF_8);
         try (RpcClient client = new RpcClient(transport, first.replication.identity(), target, null)) {
-            client.call(Method.MERGE_SETTINGS, push, response -> true)
+            client.call(HostMethod.MERGE_SETTINGS, push, response -> true)
                     .exceptionally(failure -> false)
                     .join();
         }
@@ -118,6 +118,7 @@ class MoveFileTest extends StandbyTestBase {
                         transport.getNextEventLoop(),
                         getRecord(host).address(),
                         host.replication.identity(),
+                        HostMethod.class,
                         client -> legacyHost);
             }
             MoveFile.fetchLastChanges(moved.dataDirectory, Environment.SYSTEM);
@@ -150,6 +151,7 @@ class MoveFileTest extends StandbyTestBase {
                     transport.getNextEventLoop(),
                     getRecord(first).address(),
                     first.replication.identity(),
+                    HostMethod.class,
                     client -> legacyHost);
 
             MoveFile.fetchFinalSettings(
@@ -176,6 +178,7 @@ class MoveFileTest extends StandbyTestBase {
                     transport.getNextEventLoop(),
                     getRecord(first).address(),
                     first.replication.identity(),
+                    HostMethod.class,
                     client -> legacyHost);
             moved.start();
 
@@ -410,6 +413,7 @@ class MoveFileTest extends StandbyTestBase {
                     transport.getNextEventLoop(),
                     network.secrets().hosts().get(0).address(),
                     first.replication.identity(),
+                    HostMethod.class,
                     client -> legacySession);
             HostRecord replacedHost = network.secrets().hosts().get(1);
             if (!hasListedAddress) {
@@ -418,6 +422,7 @@ class MoveFileTest extends StandbyTestBase {
                         transport.getNextEventLoop(),
                         replacedHost.address(),
                         second.replication.identity(),
+                        HostMethod.class,
                         client -> legacySession);
             }
             FutureTask<Void> fetch = new FutureTask<>(() -> {

@@ -8,7 +8,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.hopproof.log.client.MissingBlockException;
-import org.hopproof.log.directory.Binary;
+import org.hopproof.net.Binary;
 import org.hopproof.net.FileTrees;
 import org.hopproof.prover.store.Access;
 import org.hopproof.prover.store.NodeStore;

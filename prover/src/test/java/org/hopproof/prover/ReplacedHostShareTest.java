@@ -5,7 +5,7 @@ import static org.hopproof.net.Polling.waitUntil;
 
 import java.io.IOException;
 import java.util.List;
-import org.hopproof.log.directory.HostRecord;
+import org.hopproof.net.HostRecord;
 import org.hopproof.net.Identity;
 import org.hopproof.net.TestAddresses;
 import org.hopproof.prover.store.SecretsRequest;

@@ -9,7 +9,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
-import org.hopproof.log.directory.Binary;
+import org.hopproof.net.Binary;
 import org.hopproof.prover.ProverFixture.TestHost;
 import org.hopproof.prover.replication.Replicator;
 import org.hopproof.prover.store.NodeStore;

@@ -11,14 +11,14 @@ import org.hopproof.cli.member.ReportOptions;
 import org.hopproof.core.Labels;
 import org.hopproof.log.client.RemoteLogClient;
 import org.hopproof.log.directory.Federation;
-import org.hopproof.log.directory.HostRecord;
 import org.hopproof.log.replica.ReplicaConfig;
 import org.hopproof.log.wire.ReplicaStatus;
-import org.hopproof.log.wire.RpcClient;
-import org.hopproof.log.wire.RpcException;
 import org.hopproof.net.Address;
+import org.hopproof.net.HostRecord;
 import org.hopproof.net.Identity;
 import org.hopproof.net.Transport;
+import org.hopproof.net.rpc.RpcClient;
+import org.hopproof.net.rpc.RpcException;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
@@ -93,7 +93,7 @@ final class LogStatusCommand implements Callable<Integer> {
         try (Transport transport = new Transport("log-status", 1, Transport.Interceptor.NONE)) {
             return readRows(
                     Federation.load(config.federationFile()),
-                    replica -> new RpcClient(transport, identity, replica, null).readStatus());
+                    replica -> ReplicaStatus.fetchFrom(new RpcClient(transport, identity, replica, null)));
         }
     }
 

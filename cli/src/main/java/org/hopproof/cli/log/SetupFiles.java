@@ -4,9 +4,9 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.hopproof.core.BadInputException;
-import org.hopproof.log.directory.Binary;
-import org.hopproof.log.directory.HostRecord;
+import org.hopproof.net.Binary;
 import org.hopproof.net.DurableFiles;
+import org.hopproof.net.HostRecord;
 import org.hopproof.net.Json;
 
 /** The files that set up a federation with its replicas and relays. */

@@ -11,11 +11,11 @@ import java.util.Set;
 import java.util.stream.Stream;
 import org.hopproof.core.crypto.Sha256;
 import org.hopproof.daemon.NodeConfig;
-import org.hopproof.log.directory.HostRecord;
 import org.hopproof.net.Address;
+import org.hopproof.net.Database;
+import org.hopproof.net.HostRecord;
 import org.hopproof.net.Identity;
 import org.hopproof.prover.budget.BudgetSettings;
-import org.hopproof.prover.store.Database;
 import org.hopproof.prover.store.NodeStore;
 import org.hopproof.prover.store.StoredNetwork;
 

@@ -8,7 +8,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.hopproof.formats.text.JsonLines;
-import org.hopproof.http.leak.LeakEventLog;
+import org.hopproof.leaks.LeakEventLog;
 
 /** Streams a network's leak events as JSON Lines. It holds one chunk at a time, however slowly the client reads. */
 final class EventExchange implements Exchange {

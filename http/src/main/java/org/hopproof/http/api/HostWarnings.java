@@ -2,8 +2,8 @@ package org.hopproof.http.api;
 
 import java.util.ArrayList;
 import java.util.List;
-import org.hopproof.http.aspa.AspaStatus;
-import org.hopproof.http.leak.LeakStatus;
+import org.hopproof.leaks.LeakStatus;
+import org.hopproof.leaks.aspa.AspaStatus;
 import org.hopproof.transport.TransportStatus;
 
 /** Collects what needs an operator's attention on a host that may still be ready. Not thread-safe. */

@@ -3,8 +3,8 @@ package org.hopproof.http.api;
 import java.util.List;
 import java.util.function.Supplier;
 import org.hopproof.core.path.Asn;
-import org.hopproof.http.aspa.AspaStatus;
-import org.hopproof.http.leak.LeakTracker;
+import org.hopproof.leaks.LeakTracker;
+import org.hopproof.leaks.aspa.AspaStatus;
 import org.hopproof.router.enforcement.Enforcement;
 import org.hopproof.router.session.RouterStatus;
 

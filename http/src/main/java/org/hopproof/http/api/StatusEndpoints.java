@@ -10,7 +10,7 @@ import java.util.Map;
 import java.util.stream.Collectors;
 import org.hopproof.core.Labels;
 import org.hopproof.core.path.Asn;
-import org.hopproof.http.leak.LeakCounts;
+import org.hopproof.leaks.LeakCounts;
 import org.hopproof.node.Host;
 import org.hopproof.node.Node;
 import org.hopproof.prover.CommittedPolicy;

@@ -13,7 +13,7 @@ import org.hopproof.core.verdict.Result;
 import org.hopproof.formats.evidence.EvidenceAudit;
 import org.hopproof.formats.text.JsonValues;
 import org.hopproof.formats.text.ResultJson;
-import org.hopproof.http.leak.LeakTracker;
+import org.hopproof.leaks.LeakTracker;
 import org.hopproof.node.Host;
 import org.hopproof.node.Node;
 import org.hopproof.prover.store.Access;

@@ -20,7 +20,7 @@ import org.hopproof.core.path.Role;
 import org.hopproof.core.path.Update;
 import org.hopproof.formats.text.PolicyChange;
 import org.hopproof.formats.text.PolicyList;
-import org.hopproof.http.leak.LeakEventLog;
+import org.hopproof.leaks.LeakEventLog;
 import org.hopproof.net.Json;
 import org.hopproof.verifier.VerifierSession;
 import org.junit.jupiter.api.BeforeEach;

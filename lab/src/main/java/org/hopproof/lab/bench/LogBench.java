@@ -16,13 +16,13 @@ import org.hopproof.log.directory.Command;
 import org.hopproof.log.directory.Commands;
 import org.hopproof.log.directory.Directory;
 import org.hopproof.log.directory.Federation;
-import org.hopproof.log.directory.HostRecord;
 import org.hopproof.log.directory.NetworkKeys;
 import org.hopproof.log.directory.SigningKey;
 import org.hopproof.log.replica.LogReplica;
 import org.hopproof.log.replica.ReplicaConfig;
 import org.hopproof.net.Address;
 import org.hopproof.net.Environment;
+import org.hopproof.net.HostRecord;
 import org.hopproof.net.Identity;
 
 /**

@@ -12,16 +12,16 @@ import org.hopproof.lab.topology.Topology;
 import org.hopproof.log.client.LogClient;
 import org.hopproof.log.client.RemoteLogClient;
 import org.hopproof.log.directory.Admission;
-import org.hopproof.log.directory.Binary;
 import org.hopproof.log.directory.Command;
 import org.hopproof.log.directory.Commands;
 import org.hopproof.log.directory.Directory;
 import org.hopproof.log.directory.Federation;
-import org.hopproof.log.directory.HostRecord;
 import org.hopproof.log.directory.Outcome;
 import org.hopproof.log.directory.SigningKey;
+import org.hopproof.net.Binary;
 import org.hopproof.net.DurableFiles;
 import org.hopproof.net.Environment;
+import org.hopproof.net.HostRecord;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

@@ -10,10 +10,10 @@ import java.util.List;
 import org.hopproof.core.crypto.Sha256;
 import org.hopproof.core.policy.Policy;
 import org.hopproof.gateway.client.ClientProfile;
-import org.hopproof.log.directory.HostRecord;
 import org.hopproof.log.directory.NetworkKeys;
 import org.hopproof.net.Address;
 import org.hopproof.net.Fingerprint;
+import org.hopproof.net.HostRecord;
 import org.hopproof.prover.store.StoredNetwork;
 import org.jspecify.annotations.Nullable;
 

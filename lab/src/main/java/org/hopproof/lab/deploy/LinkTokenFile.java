@@ -11,7 +11,7 @@ import org.hopproof.lab.cluster.ProcessDirectory;
 import org.hopproof.lab.cluster.ProcessKind;
 import org.hopproof.lab.topology.Topology;
 import org.hopproof.lab.workload.LinkTokenSource;
-import org.hopproof.log.directory.Binary;
+import org.hopproof.net.Binary;
 import org.hopproof.net.DurableFiles;
 
 /**

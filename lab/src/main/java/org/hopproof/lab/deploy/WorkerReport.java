@@ -10,7 +10,7 @@ import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
 import org.hopproof.core.BadInputException;
 import org.hopproof.lab.bench.BenchReport;
-import org.hopproof.log.directory.Binary;
+import org.hopproof.net.Binary;
 import org.hopproof.net.DurableFiles;
 import org.hopproof.net.Json;
 

@@ -14,7 +14,7 @@ import java.util.List;
 import org.hopproof.core.BadInputException;
 import org.hopproof.lab.topology.Topology;
 import org.hopproof.lab.topology.TopologyFiles;
-import org.hopproof.log.directory.Binary;
+import org.hopproof.net.Binary;
 import org.hopproof.net.Json;
 
 /** A saved record of one run. The routers' results stay on disk, and {@link ResultReader} streams them. Immutable. */

@@ -18,7 +18,7 @@ import org.hopproof.core.BadInputException;
 import org.hopproof.core.verdict.Result;
 import org.hopproof.gateway.client.ResultCodec;
 import org.hopproof.gateway.client.UpdateCodec;
-import org.hopproof.log.directory.Binary;
+import org.hopproof.net.Binary;
 import org.jspecify.annotations.Nullable;
 
 /** Streams the file of a {@link ResultWriter}. The results of one update come in their order of receipt. */

@@ -7,7 +7,7 @@ import java.util.List;
 import org.hopproof.lab.cluster.ProcessKind;
 import org.hopproof.log.client.InMemoryLog;
 import org.hopproof.log.directory.Commands;
-import org.hopproof.log.directory.HostRecord;
+import org.hopproof.net.HostRecord;
 import org.hopproof.relay.Relay;
 import org.hopproof.relay.link.QueueBudget;
 

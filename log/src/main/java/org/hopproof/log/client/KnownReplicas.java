@@ -7,7 +7,7 @@ import java.util.Set;
 import java.util.stream.Stream;
 import org.hopproof.log.directory.Directory;
 import org.hopproof.log.directory.Federation;
-import org.hopproof.log.directory.HostRecord;
+import org.hopproof.net.HostRecord;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;

@@ -11,9 +11,9 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.hopproof.log.directory.Directory;
-import org.hopproof.log.wire.RpcException;
 import org.hopproof.net.Clock;
 import org.hopproof.net.TaskGuard;
+import org.hopproof.net.rpc.RpcException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

@@ -18,25 +18,25 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import org.hopproof.core.BadInputException;
-import org.hopproof.log.directory.Binary;
 import org.hopproof.log.directory.Block;
 import org.hopproof.log.directory.Command;
 import org.hopproof.log.directory.Directory;
 import org.hopproof.log.directory.Federation;
-import org.hopproof.log.directory.HostRecord;
 import org.hopproof.log.directory.NetworkKeys;
 import org.hopproof.log.directory.Outcome;
 import org.hopproof.log.directory.SigningKey;
 import org.hopproof.log.wire.Method;
 import org.hopproof.log.wire.ReplicaStatus;
-import org.hopproof.log.wire.RpcClient;
-import org.hopproof.log.wire.RpcException;
-import org.hopproof.log.wire.RpcServer;
 import org.hopproof.log.wire.SessionGrant;
 import org.hopproof.log.wire.SyncResponse;
+import org.hopproof.net.Binary;
 import org.hopproof.net.Environment;
+import org.hopproof.net.HostRecord;
 import org.hopproof.net.Identity;
 import org.hopproof.net.Transport;
+import org.hopproof.net.rpc.RpcClient;
+import org.hopproof.net.rpc.RpcException;
+import org.hopproof.net.rpc.RpcServer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -182,8 +182,7 @@ public final class RemoteLogClient implements LogClient {
     private CompletableFuture<?> updateReplicas(Directory directory, HostRecord server) {
         knownReplicas.recordDirectory(directory);
         return knownReplicas.isReplacementPending()
-                ? getConnection(server)
-                        .readStatus()
+                ? ReplicaStatus.fetchFrom(getConnection(server))
                         .thenAcceptAsync(status -> knownReplicas.recordVoters(status.voters()), eventLoop)
                         .exceptionally(failure -> null)
                 : CompletableFuture.completedFuture(null);
@@ -200,7 +199,7 @@ public final class RemoteLogClient implements LogClient {
     /** Asks one replica, without retrying. The operator's client gets an answer even while the log is unavailable. */
     public CompletableFuture<ReplicaStatus> readStatus(HostRecord replica) {
         return CompletableFuture.supplyAsync(() -> getConnection(replica), eventLoop)
-                .thenCompose(RpcClient::readStatus);
+                .thenCompose(ReplicaStatus::fetchFrom);
     }
 
     private RpcClient getConnection(HostRecord replica) {
@@ -208,7 +207,7 @@ public final class RemoteLogClient implements LogClient {
     }
 
     private RpcClient createConnection(HostRecord replica) {
-        return new RpcClient(transport, identity, replica, this::signGrant);
+        return new RpcClient(transport, identity, replica, SessionGrant.createHello(this::signGrant));
     }
 
     private SessionGrant signGrant() {
@@ -277,10 +276,11 @@ public final class RemoteLogClient implements LogClient {
 
         private void handleFailure(int cursor, RpcException failure) {
             failureCount++;
-            if (failure.isMissingBlock()) {
+            if (failure.getCode() == RpcException.Code.NOT_FOUND) {
                 replicasWithoutBlock.add(Objects.requireNonNull(server));
             }
-            if (failure.getCode() == RpcException.Code.UNAVAILABLE && cursor == replicaCursor) {
+            if ((failure.getCode() == RpcException.Code.UNAVAILABLE || failure.getCode() == RpcException.Code.NOT_FOUND)
+                    && cursor == replicaCursor) {
                 selectNextReplica();
             } else if (failure.getCode() == RpcException.Code.DENIED) {
                 signerCursor = (signerCursor + 1) % signers.size();

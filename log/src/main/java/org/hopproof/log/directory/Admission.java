@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import org.hopproof.core.BadInputException;
 import org.hopproof.core.path.Asn;
+import org.hopproof.net.Binary;
 import org.hopproof.net.DurableFiles;
 import org.hopproof.net.Json;
 

@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import java.util.Arrays;
 import java.util.List;
 import org.hopproof.core.crypto.Sha256;
+import org.hopproof.net.Binary;
 
 /**
  * One link of the hash chain: the commands of a log entry that changed the state.

@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import java.util.Arrays;
 import java.util.HexFormat;
 import org.hopproof.core.crypto.Sha256;
+import org.hopproof.net.Binary;
 
 /** A position in the hash chain: the number of blocks, and the hash that covers all of them. */
 public record ChainHead(long height, byte[] hash) {

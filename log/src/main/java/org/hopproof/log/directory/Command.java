@@ -1,6 +1,7 @@
 package org.hopproof.log.directory;
 
 import io.netty.buffer.ByteBuf;
+import org.hopproof.net.Binary;
 
 /**
  * A signed operation; {@link Commands} creates them. It carries its signer's public key, so that the signature is

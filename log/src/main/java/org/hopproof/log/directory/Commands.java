@@ -9,6 +9,7 @@ import org.hopproof.core.path.Asn;
 import org.hopproof.log.directory.HostOperation.Binding;
 import org.hopproof.net.Address;
 import org.hopproof.net.Fingerprint;
+import org.hopproof.net.HostRecord;
 import org.jspecify.annotations.Nullable;
 
 /**

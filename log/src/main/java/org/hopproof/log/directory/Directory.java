@@ -8,7 +8,9 @@ import java.util.List;
 import java.util.Objects;
 import org.hopproof.core.BadInputException;
 import org.hopproof.net.Address;
+import org.hopproof.net.Binary;
 import org.hopproof.net.Fingerprint;
+import org.hopproof.net.HostRecord;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -6,7 +6,9 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Stream;
 import org.hopproof.core.BadInputException;
+import org.hopproof.net.Binary;
 import org.hopproof.net.DurableFiles;
+import org.hopproof.net.HostRecord;
 import org.hopproof.net.Json;
 
 /** The public federation file (TOML): the key that signs admissions, and the log's replicas. */

@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import java.util.Arrays;
 import java.util.HexFormat;
 import org.hopproof.core.BadInputException;
+import org.hopproof.net.Binary;
 
 /**
  * How to reach a host. Callers must not modify the arrays.

@@ -6,7 +6,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import org.hopproof.net.Address;
+import org.hopproof.net.Binary;
 import org.hopproof.net.Fingerprint;
+import org.hopproof.net.HostRecord;
 import org.jspecify.annotations.Nullable;
 
 /** The hosts of a directory. Only the editor that created a table modifies it, and only before publishing it. */

@@ -5,6 +5,7 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.HexFormat;
 import org.bouncycastle.math.ec.rfc7748.X25519;
+import org.hopproof.net.Binary;
 import org.hopproof.net.DurableFiles;
 import org.hopproof.net.Json;
 

@@ -1,6 +1,7 @@
 package org.hopproof.log.directory;
 
 import io.netty.buffer.ByteBuf;
+import org.hopproof.net.Binary;
 
 /**
  * The directory's row for one ASN. The keys are empty unless it is a member, and the root is empty unless it has a

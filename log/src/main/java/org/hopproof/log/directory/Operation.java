@@ -16,7 +16,9 @@ import org.hopproof.log.directory.RelayOperation.AddShared;
 import org.hopproof.log.directory.RelayOperation.AddUnshared;
 import org.hopproof.log.directory.RelayOperation.Remove;
 import org.hopproof.log.directory.RelayOperation.RemoveUnshared;
+import org.hopproof.net.Binary;
 import org.hopproof.net.Fingerprint;
+import org.hopproof.net.HostRecord;
 import org.jspecify.annotations.Nullable;
 
 /** A change of the directory, with its rules and its encoding. Only {@link DirectoryEditor} applies one. */

@@ -1,6 +1,7 @@
 package org.hopproof.log.directory;
 
 import io.netty.buffer.ByteBuf;
+import org.hopproof.net.Binary;
 
 /** What the log did with one command. {@code message} gives the cause of a rejection and is otherwise empty. */
 public record Outcome(Status status, String message) {

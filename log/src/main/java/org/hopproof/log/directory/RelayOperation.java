@@ -3,7 +3,9 @@ package org.hopproof.log.directory;
 import io.netty.buffer.ByteBuf;
 import java.util.List;
 import org.hopproof.core.BadInputException;
+import org.hopproof.net.Binary;
 import org.hopproof.net.Fingerprint;
+import org.hopproof.net.HostRecord;
 import org.jspecify.annotations.Nullable;
 
 /** The operations on the relay table. The federation operator may change any row, and a member those of its hosts. */

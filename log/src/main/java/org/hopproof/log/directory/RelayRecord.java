@@ -3,6 +3,7 @@ package org.hopproof.log.directory;
 import io.netty.buffer.ByteBuf;
 import org.hopproof.net.Address;
 import org.hopproof.net.Fingerprint;
+import org.hopproof.net.HostRecord;
 
 /**
  * Where a relay listens, and the TLS key that it must prove.

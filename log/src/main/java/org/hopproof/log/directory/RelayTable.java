@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
+import org.hopproof.net.Binary;
 import org.hopproof.net.Fingerprint;
 import org.jspecify.annotations.Nullable;
 

@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import org.bouncycastle.math.ec.rfc8032.Ed25519;
 import org.hopproof.core.crypto.Secrets;
+import org.hopproof.net.Binary;
 import org.hopproof.net.DurableFiles;
 import org.hopproof.net.Json;
 import org.jspecify.annotations.Nullable;

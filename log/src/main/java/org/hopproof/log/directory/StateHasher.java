@@ -5,6 +5,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiConsumer;
 import org.hopproof.core.crypto.Sha256;
+import org.hopproof.net.Binary;
+import org.hopproof.net.HostRecord;
 
 /**
  * Computes the state digest of a directory, which covers its chain head and all that the blocks have set. Hosts

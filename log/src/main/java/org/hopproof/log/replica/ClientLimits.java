@@ -7,9 +7,9 @@ import org.hopproof.core.path.Asn;
 import org.hopproof.log.client.RemoteLogClient;
 import org.hopproof.log.directory.Command;
 import org.hopproof.log.directory.Outcome;
-import org.hopproof.log.wire.RpcException;
 import org.hopproof.net.Clock;
 import org.hopproof.net.RateLimiter;
+import org.hopproof.net.rpc.RpcException;
 
 /**
  * One replica's limits on what a member may use. A client is charged to an account: the ASN that signed its grant, or

@@ -14,17 +14,17 @@ import java.util.function.Supplier;
 import org.hopproof.core.BadInputException;
 import org.hopproof.core.path.Asn;
 import org.hopproof.log.client.RemoteLogClient;
-import org.hopproof.log.directory.Binary;
 import org.hopproof.log.directory.ChainHead;
 import org.hopproof.log.directory.Command;
 import org.hopproof.log.directory.Directory;
 import org.hopproof.log.directory.Outcome;
 import org.hopproof.log.directory.VerifiedBatch;
-import org.hopproof.log.wire.RpcException;
 import org.hopproof.log.wire.SessionGrant;
+import org.hopproof.net.Binary;
 import org.hopproof.net.Clock;
 import org.hopproof.net.Fingerprint;
 import org.hopproof.net.MetricSet;
+import org.hopproof.net.rpc.RpcException;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -6,14 +6,14 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import org.hopproof.log.directory.Binary;
 import org.hopproof.log.directory.Block;
 import org.hopproof.log.directory.ChainHead;
 import org.hopproof.log.directory.Directory;
 import org.hopproof.log.directory.StateHasher;
 import org.hopproof.log.storage.HistoryFile;
-import org.hopproof.log.wire.RpcException;
 import org.hopproof.log.wire.SyncResponse;
+import org.hopproof.net.Binary;
+import org.hopproof.net.rpc.RpcException;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -7,7 +7,6 @@ import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
-import org.hopproof.log.directory.Binary;
 import org.hopproof.log.directory.Block;
 import org.hopproof.log.directory.Command;
 import org.hopproof.log.directory.Directory;
@@ -15,6 +14,7 @@ import org.hopproof.log.directory.DirectoryEditor;
 import org.hopproof.log.directory.Outcome;
 import org.hopproof.log.storage.HistoryFile;
 import org.hopproof.log.storage.RaftImage;
+import org.hopproof.net.Binary;
 import org.jspecify.annotations.Nullable;
 
 /**

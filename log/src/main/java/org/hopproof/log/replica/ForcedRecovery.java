@@ -5,7 +5,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import org.hopproof.core.BadInputException;
-import org.hopproof.log.directory.Binary;
 import org.hopproof.log.directory.Block;
 import org.hopproof.log.directory.Commands;
 import org.hopproof.log.directory.Directory;
@@ -15,6 +14,7 @@ import org.hopproof.log.directory.SigningKey;
 import org.hopproof.log.storage.HistoryFile;
 import org.hopproof.log.storage.RaftFile;
 import org.hopproof.log.storage.RaftImage;
+import org.hopproof.net.Binary;
 import org.hopproof.net.Identity;
 
 /** Rebuilds the group from one stopped replica's log. Acknowledged entries that this replica lacks are lost. */

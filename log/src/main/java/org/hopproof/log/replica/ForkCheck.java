@@ -6,7 +6,7 @@ import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import org.hopproof.log.directory.Block;
 import org.hopproof.log.directory.ChainHead;
-import org.hopproof.log.directory.HostRecord;
+import org.hopproof.net.HostRecord;
 
 /**
  * Compares a replica's chain head with the other voters'. Raft compares only terms and indexes, so it does not notice a

@@ -3,14 +3,14 @@ package org.hopproof.log.replica;
 import io.microraft.model.log.SnapshotChunk;
 import java.io.IOException;
 import java.util.List;
-import org.hopproof.log.directory.Binary;
 import org.hopproof.log.directory.Block;
 import org.hopproof.log.directory.ChainHead;
 import org.hopproof.log.directory.Directory;
-import org.hopproof.log.directory.HostRecord;
 import org.hopproof.log.storage.HistoryFile;
 import org.hopproof.log.wire.ReplicaStatus;
+import org.hopproof.net.Binary;
 import org.hopproof.net.Fingerprint;
+import org.hopproof.net.HostRecord;
 
 /**
  * Copies blocks from other replicas into the history, where the hash chain checks them. Methods block. Thread-safe.

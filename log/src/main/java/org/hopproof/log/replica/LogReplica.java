@@ -19,22 +19,23 @@ import org.hopproof.core.BadInputException;
 import org.hopproof.log.directory.ChainHead;
 import org.hopproof.log.directory.Directory;
 import org.hopproof.log.directory.Federation;
-import org.hopproof.log.directory.HostRecord;
 import org.hopproof.log.storage.DiskMarker;
 import org.hopproof.log.storage.HistoryFile;
 import org.hopproof.log.storage.Peer;
 import org.hopproof.log.storage.RaftFile;
 import org.hopproof.log.storage.RaftImage;
+import org.hopproof.log.wire.Method;
 import org.hopproof.log.wire.ReplicaStatus;
 import org.hopproof.log.wire.ReplicaStatus.State;
-import org.hopproof.log.wire.RpcServer;
 import org.hopproof.net.DurableFiles;
 import org.hopproof.net.Environment;
 import org.hopproof.net.Fingerprint;
+import org.hopproof.net.HostRecord;
 import org.hopproof.net.Identity;
 import org.hopproof.net.MetricsServer;
 import org.hopproof.net.TaskGuard;
 import org.hopproof.net.Transport;
+import org.hopproof.net.rpc.RpcServer;
 import org.jspecify.annotations.Nullable;
 
 /** One replica of the log. After a start it serves once the {@link RecoveryRule} allows it. Thread-safe. */
@@ -158,6 +159,7 @@ public final class LogReplica implements AutoCloseable {
                     replica.replicaTransport.getNextEventLoop(),
                     config.listen(),
                     identity,
+                    Method.class,
                     key -> new ReplicaSession(replica, key));
             if (config.metricsListen() != null) {
                 replica.metricsServer = MetricsServer.start(

@@ -10,9 +10,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import org.hopproof.log.directory.Directory;
-import org.hopproof.log.directory.HostRecord;
 import org.hopproof.log.storage.Peer;
 import org.hopproof.log.wire.ReplicaStatus;
+import org.hopproof.net.HostRecord;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

@@ -7,14 +7,14 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
-import org.hopproof.log.directory.Binary;
 import org.hopproof.log.directory.Block;
-import org.hopproof.log.directory.HostRecord;
 import org.hopproof.log.wire.Method;
 import org.hopproof.log.wire.ReplicaStatus;
-import org.hopproof.log.wire.RpcClient;
+import org.hopproof.net.Binary;
+import org.hopproof.net.HostRecord;
 import org.hopproof.net.Identity;
 import org.hopproof.net.Transport;
+import org.hopproof.net.rpc.RpcClient;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -38,7 +38,7 @@ final class PeerConnections {
     }
 
     CompletableFuture<ReplicaStatus> readStatus(HostRecord replica) {
-        return getConnection(replica).readStatus();
+        return ReplicaStatus.fetchFrom(getConnection(replica));
     }
 
     /** Blocks until each of {@code replicas} has responded or failed, and returns the responses in that order. */

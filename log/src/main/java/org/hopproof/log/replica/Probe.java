@@ -3,9 +3,9 @@ package org.hopproof.log.replica;
 import io.netty.buffer.ByteBuf;
 import java.util.Comparator;
 import java.util.List;
-import org.hopproof.log.directory.Binary;
-import org.hopproof.log.directory.HostRecord;
 import org.hopproof.log.storage.RaftImage;
+import org.hopproof.net.Binary;
+import org.hopproof.net.HostRecord;
 
 /** What a replica reports to a recovering one about its Raft state. */
 record Probe(Condition condition, int term, int lastLogTerm, long lastLogIndex, List<HostRecord> voters) {

@@ -12,8 +12,8 @@ import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import org.hopproof.log.wire.RpcException;
 import org.hopproof.net.Clock;
+import org.hopproof.net.rpc.RpcException;
 
 /**
  * The one thread that runs a replica's Raft node, with its timers and its clock.

@@ -5,8 +5,8 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import org.hopproof.log.directory.HostRecord;
 import org.hopproof.net.Fingerprint;
+import org.hopproof.net.HostRecord;
 
 /**
  * Decides whose log a restarted replica adopts before it takes part in Raft. If its disk is known to be current, it

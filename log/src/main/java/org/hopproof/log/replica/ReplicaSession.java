@@ -7,20 +7,20 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.BiConsumer;
-import org.hopproof.log.directory.Binary;
 import org.hopproof.log.directory.Block;
-import org.hopproof.log.directory.HostRecord;
 import org.hopproof.log.directory.Outcome;
 import org.hopproof.log.storage.RaftImage;
 import org.hopproof.log.wire.Method;
 import org.hopproof.log.wire.ReplicaStatus;
-import org.hopproof.log.wire.RpcException;
-import org.hopproof.log.wire.RpcServer;
+import org.hopproof.net.Binary;
 import org.hopproof.net.Fingerprint;
+import org.hopproof.net.HostRecord;
+import org.hopproof.net.rpc.RpcException;
+import org.hopproof.net.rpc.RpcServer;
 import org.jspecify.annotations.Nullable;
 
 /** Decides what one inbound connection may do, and dispatches its requests. Access is checked for each request. */
-final class ReplicaSession implements RpcServer.Session {
+final class ReplicaSession implements RpcServer.Session<Method> {
     private final LogReplica replica;
     private final Fingerprint key;
     private final CompletableFuture<Void> closed = new CompletableFuture<>();
@@ -117,7 +117,7 @@ final class ReplicaSession implements RpcServer.Session {
         try {
             List<Block> blocks = replica.history.readBlocks(height);
             if (blocks.isEmpty()) {
-                throw RpcException.createMissingBlock(height);
+                throw new RpcException(RpcException.Code.NOT_FOUND, "its history has no block " + height);
             }
             return blocks;
         } catch (IOException e) {

@@ -9,9 +9,9 @@ import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
 import java.util.function.Consumer;
 import org.hopproof.core.BadInputException;
-import org.hopproof.log.directory.Binary;
 import org.hopproof.log.directory.Block;
 import org.hopproof.log.directory.SigningKey;
+import org.hopproof.net.Binary;
 import org.jspecify.annotations.Nullable;
 
 /** The format of a replica's history and of an export: a header record with the federation key, then one per block. */

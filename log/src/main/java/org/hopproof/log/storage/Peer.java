@@ -4,8 +4,8 @@ import io.microraft.RaftEndpoint;
 import io.netty.buffer.ByteBuf;
 import java.util.Collection;
 import java.util.List;
-import org.hopproof.log.directory.Binary;
-import org.hopproof.log.directory.HostRecord;
+import org.hopproof.net.Binary;
+import org.hopproof.net.HostRecord;
 
 /** A replica as a Raft endpoint. Its key alone identifies it. */
 public record Peer(HostRecord record) implements RaftEndpoint {

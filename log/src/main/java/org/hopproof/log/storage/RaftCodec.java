@@ -20,8 +20,8 @@ import io.microraft.model.message.VoteResponse;
 import io.netty.buffer.ByteBuf;
 import java.util.Collection;
 import org.hopproof.core.BadInputException;
-import org.hopproof.log.directory.Binary;
-import org.hopproof.log.directory.HostRecord;
+import org.hopproof.net.Binary;
+import org.hopproof.net.HostRecord;
 
 /**
  * The encoding of MicroRaft's messages and entries. An entry's operation is a membership change or a {@code byte[]} of

@@ -17,7 +17,7 @@ import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
 import org.hopproof.core.crypto.Sha256;
-import org.hopproof.log.directory.Binary;
+import org.hopproof.net.Binary;
 import org.hopproof.net.DurableFiles;
 import org.jspecify.annotations.Nullable;
 

@@ -11,10 +11,10 @@ import io.netty.buffer.ByteBuf;
 import java.util.Collection;
 import java.util.List;
 import java.util.stream.IntStream;
-import org.hopproof.log.directory.Binary;
 import org.hopproof.log.directory.Directory;
 import org.hopproof.log.directory.Federation;
-import org.hopproof.log.directory.HostRecord;
+import org.hopproof.net.Binary;
+import org.hopproof.net.HostRecord;
 
 /**
  * A replica's whole Raft state. It holds no vote: after a restart a replica abstains in the term that it recovers into.

@@ -23,17 +23,6 @@ public enum Method {
     PROBE,
     /** The response is the receiver's whole Raft state. */
     READ_IMAGE,
-    // The next two methods are between the hosts of one network.
-    /** Copies of networks and of the sender's budget ledger. */
-    REPLICATE,
-    /** The response is every network that the two hosts share. */
-    READ_NETWORKS,
     /** For clients. A height; the response is the replica's state digest at that height, which must be recent. */
-    READ_DIGEST,
-    /** From a standby to its network's committer. A change of customers; the response is whether it was saved. */
-    CHANGE_CUSTOMERS,
-    /** Between the hosts of one network. Their shared settings; the response is empty. */
-    MERGE_SETTINGS,
-    /** From a standby that is about to take over. An ASN and its fence; the empty response follows the committer's earlier changes. */
-    REQUEST_HANDOVER
+    READ_DIGEST
 }

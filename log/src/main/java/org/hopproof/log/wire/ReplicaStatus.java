@@ -2,8 +2,10 @@ package org.hopproof.log.wire;
 
 import io.netty.buffer.ByteBuf;
 import java.util.List;
-import org.hopproof.log.directory.Binary;
-import org.hopproof.log.directory.HostRecord;
+import java.util.concurrent.CompletableFuture;
+import org.hopproof.net.Binary;
+import org.hopproof.net.HostRecord;
+import org.hopproof.net.rpc.RpcClient;
 
 /**
  * A replica's view of itself.
@@ -55,5 +57,9 @@ public record ReplicaStatus(
                 input.readLong(),
                 Binary.readList(input, HostRecord::readFrom),
                 Binary.readString(input));
+    }
+
+    public static CompletableFuture<ReplicaStatus> fetchFrom(RpcClient replica) {
+        return replica.call(Method.STATUS, new byte[0], ReplicaStatus::readFrom);
     }
 }

@@ -2,11 +2,13 @@ package org.hopproof.log.wire;
 
 import io.netty.buffer.ByteBuf;
 import java.util.Arrays;
-import org.hopproof.log.directory.Binary;
+import java.util.function.Supplier;
 import org.hopproof.log.directory.Directory;
 import org.hopproof.log.directory.Federation;
 import org.hopproof.log.directory.SigningKey;
+import org.hopproof.net.Binary;
 import org.hopproof.net.Fingerprint;
+import org.hopproof.net.rpc.RpcClient;
 
 /**
  * Permission for one TLS key to use the log, signed by member {@code asn}, or by the federation key if {@code asn} is
@@ -42,5 +44,10 @@ public record SessionGrant(int asn, byte[] signer, byte[] signature) {
                 input.readInt(),
                 Binary.readFixed(input, SigningKey.KEY_LENGTH),
                 Binary.readFixed(input, SigningKey.SIGNATURE_LENGTH));
+    }
+
+    /** Returns the request that opens each connection with a new one of {@code grants}. */
+    public static RpcClient.Hello createHello(Supplier<SessionGrant> grants) {
+        return new RpcClient.Hello(Method.HELLO, () -> Binary.encode(grants.get()::writeTo));
     }
 }

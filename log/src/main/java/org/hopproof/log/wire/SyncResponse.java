@@ -5,11 +5,11 @@ import io.netty.buffer.Unpooled;
 import java.util.ArrayList;
 import java.util.List;
 import org.hopproof.core.BadInputException;
-import org.hopproof.log.directory.Binary;
 import org.hopproof.log.directory.Block;
 import org.hopproof.log.directory.ChainHead;
 import org.hopproof.log.directory.Directory;
 import org.hopproof.log.directory.DirectoryEditor;
+import org.hopproof.net.Binary;
 
 /**
  * What takes a client from its head to the replica's.

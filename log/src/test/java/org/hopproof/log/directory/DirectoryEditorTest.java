@@ -9,7 +9,9 @@ import java.util.stream.IntStream;
 import org.hopproof.core.BadInputException;
 import org.hopproof.log.client.InMemoryLog;
 import org.hopproof.net.Address;
+import org.hopproof.net.Binary;
 import org.hopproof.net.Fingerprint;
+import org.hopproof.net.HostRecord;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 

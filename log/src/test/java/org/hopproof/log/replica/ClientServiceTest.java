@@ -12,24 +12,24 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.hopproof.log.client.RemoteLogClient;
-import org.hopproof.log.directory.Binary;
 import org.hopproof.log.directory.Command;
 import org.hopproof.log.directory.Commands;
 import org.hopproof.log.directory.Directory;
 import org.hopproof.log.directory.Federation;
-import org.hopproof.log.directory.HostRecord;
 import org.hopproof.log.directory.HostRoute;
 import org.hopproof.log.directory.NetworkKeys;
 import org.hopproof.log.directory.Outcome;
 import org.hopproof.log.directory.SigningKey;
 import org.hopproof.log.wire.Method;
-import org.hopproof.log.wire.RpcClient;
-import org.hopproof.log.wire.RpcServer;
 import org.hopproof.log.wire.SessionGrant;
 import org.hopproof.net.Address;
+import org.hopproof.net.Binary;
 import org.hopproof.net.Environment;
+import org.hopproof.net.HostRecord;
 import org.hopproof.net.Identity;
 import org.hopproof.net.Transport;
+import org.hopproof.net.rpc.RpcClient;
+import org.hopproof.net.rpc.RpcServer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -72,7 +72,11 @@ class ClientServiceTest {
     }
 
     private RpcClient connectWithGrant(SessionGrant grant) {
-        return new RpcClient(transport, identity, group.records.get(0), grant == null ? null : () -> grant);
+        return new RpcClient(
+                transport,
+                identity,
+                group.records.get(0),
+                grant == null ? null : SessionGrant.createHello(() -> grant));
     }
 
     private SessionGrant createGrant() {

@@ -17,22 +17,22 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.hopproof.log.client.RemoteLogClient;
-import org.hopproof.log.directory.Binary;
 import org.hopproof.log.directory.ChainHead;
 import org.hopproof.log.directory.Commands;
 import org.hopproof.log.directory.Directory;
 import org.hopproof.log.directory.Federation;
-import org.hopproof.log.directory.HostRecord;
 import org.hopproof.log.directory.NetworkKeys;
 import org.hopproof.log.directory.StateHasher;
 import org.hopproof.log.wire.Method;
-import org.hopproof.log.wire.RpcServer;
 import org.hopproof.log.wire.SyncResponse;
 import org.hopproof.net.Address;
+import org.hopproof.net.Binary;
 import org.hopproof.net.Clock;
 import org.hopproof.net.Environment;
+import org.hopproof.net.HostRecord;
 import org.hopproof.net.Identity;
 import org.hopproof.net.Transport;
+import org.hopproof.net.rpc.RpcServer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -68,7 +68,12 @@ class ForgedSnapshotTest {
         snapshot = Binary.encode(directory::writeTo);
         Identity identity = Identity.generate();
         var listener = RpcServer.listen(
-                transport, transport.getNextEventLoop(), new Address("127.0.0.1", 0), identity, key -> new Forger());
+                transport,
+                transport.getNextEventLoop(),
+                new Address("127.0.0.1", 0),
+                identity,
+                Method.class,
+                key -> new Forger());
         int port = ((InetSocketAddress) listener.localAddress()).getPort();
         forger = new HostRecord(new Address("127.0.0.1", port), identity.getFingerprint());
     }
@@ -178,7 +183,7 @@ class ForgedSnapshotTest {
                         .computeDigest(Binary.decode(Binary.encode(next::writeTo), Directory::readFrom)));
     }
 
-    private final class Forger implements RpcServer.Session {
+    private final class Forger implements RpcServer.Session<Method> {
         @Override
         public RpcServer.Access getAccess() {
             return RpcServer.Access.CLIENT;

@@ -5,10 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.microraft.model.message.RaftMessage;
 import java.util.ArrayList;
 import java.util.List;
-import org.hopproof.log.directory.HostRecord;
 import org.hopproof.log.storage.Peer;
 import org.hopproof.log.storage.RaftCodec;
 import org.hopproof.net.Address;
+import org.hopproof.net.HostRecord;
 import org.hopproof.net.Identity;
 import org.junit.jupiter.api.Test;
 

@@ -6,12 +6,12 @@ import io.microraft.model.log.LogEntry;
 import io.microraft.model.log.SnapshotChunk;
 import java.util.ArrayList;
 import java.util.List;
-import org.hopproof.log.directory.Binary;
 import org.hopproof.log.directory.Directory;
-import org.hopproof.log.directory.HostRecord;
 import org.hopproof.log.storage.Peer;
 import org.hopproof.log.storage.RaftCodec;
 import org.hopproof.log.storage.RaftImage;
+import org.hopproof.net.Binary;
+import org.hopproof.net.HostRecord;
 
 /** Builds the Raft states that an interrupted or faulty replica leaves on its disk. */
 final class RaftImages {

@@ -9,12 +9,12 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
-import org.hopproof.log.directory.HostRecord;
 import org.hopproof.log.replica.GroupState.Replica;
 import org.hopproof.log.replica.GroupState.Role;
 import org.hopproof.log.replica.Probe.Condition;
 import org.hopproof.net.Address;
 import org.hopproof.net.Fingerprint;
+import org.hopproof.net.HostRecord;
 
 /**
  * Visits every schedule of an abstract Raft group within given bounds, with a real {@link RecoveryRule} deciding each

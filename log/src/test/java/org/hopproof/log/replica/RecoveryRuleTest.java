@@ -11,11 +11,11 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
-import org.hopproof.log.directory.HostRecord;
 import org.hopproof.log.replica.RecoveryRule.Adopt;
 import org.hopproof.log.replica.RecoveryRule.Wait;
 import org.hopproof.net.Address;
 import org.hopproof.net.Fingerprint;
+import org.hopproof.net.HostRecord;
 import org.junit.jupiter.api.Test;
 
 class RecoveryRuleTest {

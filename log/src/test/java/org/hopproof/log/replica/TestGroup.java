@@ -33,7 +33,6 @@ import org.hopproof.log.directory.Command;
 import org.hopproof.log.directory.Commands;
 import org.hopproof.log.directory.Directory;
 import org.hopproof.log.directory.Federation;
-import org.hopproof.log.directory.HostRecord;
 import org.hopproof.log.directory.SigningKey;
 import org.hopproof.log.storage.DiskMarker;
 import org.hopproof.log.storage.Peer;
@@ -43,6 +42,7 @@ import org.hopproof.log.wire.ReplicaStatus;
 import org.hopproof.net.Address;
 import org.hopproof.net.Clock;
 import org.hopproof.net.Environment;
+import org.hopproof.net.HostRecord;
 import org.hopproof.net.Identity;
 import org.hopproof.net.Polling;
 

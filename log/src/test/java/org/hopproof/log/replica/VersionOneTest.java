@@ -8,12 +8,12 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import org.hopproof.log.audit.LogHistory;
-import org.hopproof.log.directory.Binary;
 import org.hopproof.log.directory.Directory;
 import org.hopproof.log.storage.HistoryFile;
 import org.hopproof.log.storage.RaftFile;
 import org.hopproof.log.storage.RaftImage;
 import org.hopproof.net.Address;
+import org.hopproof.net.Binary;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 

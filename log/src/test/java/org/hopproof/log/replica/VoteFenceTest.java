@@ -6,9 +6,9 @@ import io.microraft.model.impl.DefaultRaftModelFactory;
 import io.microraft.model.message.RaftMessage;
 import java.io.IOException;
 import java.nio.file.Path;
-import org.hopproof.log.directory.Binary;
 import org.hopproof.log.storage.Peer;
 import org.hopproof.log.storage.RaftCodec;
+import org.hopproof.net.Binary;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 

@@ -1,7 +1,7 @@
 package org.hopproof.prover.replication;
 
 import io.netty.buffer.ByteBuf;
-import org.hopproof.log.directory.Binary;
+import org.hopproof.net.Binary;
 import org.hopproof.prover.store.CustomerEdits;
 
 /**

@@ -12,16 +12,15 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.stream.Collectors;
-import org.hopproof.log.directory.Binary;
-import org.hopproof.log.directory.HostRecord;
-import org.hopproof.log.wire.Method;
-import org.hopproof.log.wire.RpcClient;
-import org.hopproof.log.wire.RpcException;
-import org.hopproof.log.wire.RpcServer;
 import org.hopproof.net.Address;
+import org.hopproof.net.Binary;
 import org.hopproof.net.Fingerprint;
+import org.hopproof.net.HostRecord;
 import org.hopproof.net.Identity;
 import org.hopproof.net.Transport;
+import org.hopproof.net.rpc.RpcClient;
+import org.hopproof.net.rpc.RpcException;
+import org.hopproof.net.rpc.RpcServer;
 import org.hopproof.prover.replication.Messages.Request;
 import org.hopproof.prover.replication.Messages.Response;
 import org.hopproof.prover.replication.SharedSettings.Snapshot;
@@ -76,7 +75,7 @@ final class LegacySettingsFetch {
         byte[] received;
         try (Transport transport = new Transport("legacy-settings", 1, Transport.Interceptor.NONE)) {
             MoveFile.waitForResponse(
-                    client.call(Method.MERGE_SETTINGS, SharedSettings.encodeNetworks(markers), response -> true));
+                    client.call(HostMethod.MERGE_SETTINGS, SharedSettings.encodeNetworks(markers), response -> true));
             if (isMoved) {
                 address = fetch.listenOnLocalAddress(transport, address.port());
                 fetch.redirectHost(address, asns);
@@ -98,8 +97,8 @@ final class LegacySettingsFetch {
     }
 
     private Address listenOn(Transport transport, Address address) throws IOException {
-        Channel channel =
-                RpcServer.listen(transport, transport.getNextEventLoop(), address, identity, this::openSession);
+        Channel channel = RpcServer.listen(
+                transport, transport.getNextEventLoop(), address, identity, HostMethod.class, this::openSession);
         return Address.of((InetSocketAddress) channel.localAddress());
     }
 
@@ -130,7 +129,7 @@ final class LegacySettingsFetch {
         // This height makes the host sync with the log before it merges.
         Request request = new Request(processId, Long.MAX_VALUE, false, null, copies);
         MoveFile.waitForResponse(client.call(
-                Method.REPLICATE,
+                HostMethod.REPLICATE,
                 Binary.encode(output -> request.writeTo(output, StoredNetwork.Format.RELEASE_0_3)),
                 Response::readFrom));
     }
@@ -145,8 +144,8 @@ final class LegacySettingsFetch {
                         version.sequence() + 1, version.requestMillis(), version.requestIds()));
     }
 
-    private RpcServer.Session openSession(Fingerprint caller) {
-        return new RpcServer.Session() {
+    private RpcServer.Session<HostMethod> openSession(Fingerprint caller) {
+        return new RpcServer.Session<HostMethod>() {
             @Override
             public RpcServer.Access getAccess() {
                 return caller.equals(partner) ? RpcServer.Access.REPLICA : RpcServer.Access.NONE;
@@ -154,10 +153,10 @@ final class LegacySettingsFetch {
 
             /** Only a heartbeat succeeds, because any other response would confirm that something is saved. */
             @Override
-            public CompletableFuture<ByteBuf> handleRequest(Method method, byte[] payload) throws RpcException {
-                if (caller.equals(partner) && method == Method.MERGE_SETTINGS) {
+            public CompletableFuture<ByteBuf> handleRequest(HostMethod method, byte[] payload) throws RpcException {
+                if (caller.equals(partner) && method == HostMethod.MERGE_SETTINGS) {
                     message.complete(payload);
-                } else if (caller.equals(partner) && method == Method.REPLICATE) {
+                } else if (caller.equals(partner) && method == HostMethod.REPLICATE) {
                     Request request = Binary.decode(payload, Request::readFrom);
                     if (request.networks().isEmpty() && request.ledger() == null) {
                         return CompletableFuture.completedFuture(

@@ -3,7 +3,7 @@ package org.hopproof.prover.replication;
 import io.netty.buffer.ByteBuf;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
-import org.hopproof.log.directory.Binary;
+import org.hopproof.net.Binary;
 import org.hopproof.prover.store.StoredNetwork;
 import org.hopproof.prover.store.StoredNetwork.Format;
 import org.jspecify.annotations.Nullable;

@@ -12,14 +12,13 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
-import org.hopproof.log.directory.Binary;
-import org.hopproof.log.directory.HostRecord;
-import org.hopproof.log.wire.Method;
-import org.hopproof.log.wire.RpcClient;
-import org.hopproof.log.wire.RpcException;
+import org.hopproof.net.Binary;
 import org.hopproof.net.Environment;
+import org.hopproof.net.HostRecord;
 import org.hopproof.net.Identity;
 import org.hopproof.net.Transport;
+import org.hopproof.net.rpc.RpcClient;
+import org.hopproof.net.rpc.RpcException;
 import org.hopproof.prover.store.DataDirectoryLock;
 import org.hopproof.prover.store.NodeStore;
 import org.hopproof.prover.store.StoredNetwork;
@@ -145,7 +144,7 @@ public final class MoveFile {
 
     static List<StoredNetwork> readNetworks(RpcClient client) throws ExecutionException, InterruptedException {
         return waitForResponse(
-                client.call(Method.READ_NETWORKS, new byte[] {Messages.NETWORKS_VERSION}, Messages::readNetworks));
+                client.call(HostMethod.READ_NETWORKS, new byte[] {Messages.NETWORKS_VERSION}, Messages::readNetworks));
     }
 
     /** Returns the stored networks of which the host of {@code client} has a copy. */
@@ -177,7 +176,7 @@ public final class MoveFile {
         List<StoredNetwork> shared = selectShared(networks, identity, client.getReplica());
         Set<Integer> asns = shared.stream().map(StoredNetwork::asn).collect(Collectors.toSet());
         byte[] response = waitForResponse(client.call(
-                Method.MERGE_SETTINGS,
+                HostMethod.MERGE_SETTINGS,
                 SharedSettings.encodeNetworks(Map.of()),
                 input -> Binary.readFixed(input, input.readableBytes())));
         confirmedAsns.addAll(

@@ -8,10 +8,9 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
-import org.hopproof.log.directory.Binary;
-import org.hopproof.log.wire.Method;
-import org.hopproof.log.wire.RpcClient;
-import org.hopproof.log.wire.RpcException;
+import org.hopproof.net.Binary;
+import org.hopproof.net.rpc.RpcClient;
+import org.hopproof.net.rpc.RpcException;
 import org.hopproof.prover.budget.BudgetGroup;
 import org.hopproof.prover.replication.Messages.Request;
 import org.hopproof.prover.replication.Messages.Response;
@@ -68,12 +67,12 @@ final class PartnerLink implements AutoCloseable {
     }
 
     CompletableFuture<Boolean> forwardChange(CustomerChange change) {
-        return client.call(Method.CHANGE_CUSTOMERS, Binary.encode(change::writeTo), ByteBuf::readBoolean);
+        return client.call(HostMethod.CHANGE_CUSTOMERS, Binary.encode(change::writeTo), ByteBuf::readBoolean);
     }
 
     CompletableFuture<?> requestHandover(int asn, int fence) {
         return client.call(
-                Method.REQUEST_HANDOVER,
+                HostMethod.REQUEST_HANDOVER,
                 Binary.encode(new Messages.HandoverRequest(asn, fence)::writeTo),
                 response -> true);
     }
@@ -84,7 +83,7 @@ final class PartnerLink implements AutoCloseable {
     }
 
     static CompletableFuture<StoredNetwork> fetchCopy(RpcClient client, int asn) {
-        return client.call(Method.READ_NETWORKS, encodeReadRequest(asn), Messages::readNetworks)
+        return client.call(HostMethod.READ_NETWORKS, encodeReadRequest(asn), Messages::readNetworks)
                 .thenApply(copies -> copies.stream()
                         .filter(copy -> copy.asn() == asn)
                         .findFirst()
@@ -92,7 +91,7 @@ final class PartnerLink implements AutoCloseable {
     }
 
     CompletableFuture<List<StoredNetwork>> fetchCopies() {
-        return client.call(Method.READ_NETWORKS, new byte[] {Messages.NETWORKS_VERSION}, Messages::readNetworks);
+        return client.call(HostMethod.READ_NETWORKS, new byte[] {Messages.NETWORKS_VERSION}, Messages::readNetworks);
     }
 
     private static byte[] encodeReadRequest(int asn) {
@@ -105,7 +104,7 @@ final class PartnerLink implements AutoCloseable {
         if (partner.findFormat() != null) {
             return CompletableFuture.completedFuture(null);
         }
-        return client.call(Method.READ_NETWORKS, encodeReadRequest(0), input -> {
+        return client.call(HostMethod.READ_NETWORKS, encodeReadRequest(0), input -> {
                     Format format = Messages.readFormat(input);
                     input.skipBytes(input.readableBytes());
                     return format;
@@ -151,7 +150,7 @@ final class PartnerLink implements AutoCloseable {
         // Every version reads a heartbeat, whose response names the version of the partner.
         Format requestFormat = networks.isEmpty() || format == null ? Format.RELEASE_0_2 : format;
         client.call(
-                        Method.REPLICATE,
+                        HostMethod.REPLICATE,
                         Binary.encode(output -> request.writeTo(output, requestFormat)),
                         Response::readFrom)
                 .thenComposeAsync(

@@ -7,8 +7,8 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.hopproof.log.directory.Directory;
-import org.hopproof.log.directory.HostRecord;
 import org.hopproof.net.Fingerprint;
+import org.hopproof.net.HostRecord;
 import org.jspecify.annotations.Nullable;
 
 /** The partners of one host, from the host lists of its networks. Thread-safe. */

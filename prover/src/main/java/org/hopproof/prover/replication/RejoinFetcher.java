@@ -10,13 +10,12 @@ import java.util.Set;
 import java.util.concurrent.ExecutionException;
 import java.util.function.Function;
 import org.hopproof.log.client.LogClient;
-import org.hopproof.log.directory.HostRecord;
-import org.hopproof.log.wire.Method;
-import org.hopproof.log.wire.RpcClient;
-import org.hopproof.log.wire.RpcException;
 import org.hopproof.net.Address;
+import org.hopproof.net.HostRecord;
 import org.hopproof.net.Identity;
 import org.hopproof.net.Transport;
+import org.hopproof.net.rpc.RpcClient;
+import org.hopproof.net.rpc.RpcException;
 import org.hopproof.prover.store.StoredNetwork;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -85,7 +84,7 @@ final class RejoinFetcher {
     private void callPartner(RpcClient client) throws InterruptedException {
         try {
             List<StoredNetwork> copies = client.call(
-                            Method.READ_NETWORKS, new byte[] {Messages.NETWORKS_VERSION}, Messages::readNetworks)
+                            HostMethod.READ_NETWORKS, new byte[] {Messages.NETWORKS_VERSION}, Messages::readNetworks)
                     .get();
             // As the committer, this host may have forgotten the partner's pending change, and acknowledged a later
             // one. As a standby, it gets that change again.

@@ -12,17 +12,16 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.hopproof.log.client.LogClient;
 import org.hopproof.log.client.LogMirror;
-import org.hopproof.log.directory.Binary;
 import org.hopproof.log.directory.Directory;
-import org.hopproof.log.directory.HostRecord;
-import org.hopproof.log.wire.Method;
-import org.hopproof.log.wire.RpcException;
-import org.hopproof.log.wire.RpcServer;
 import org.hopproof.net.Address;
+import org.hopproof.net.Binary;
 import org.hopproof.net.Clock;
 import org.hopproof.net.Fingerprint;
+import org.hopproof.net.HostRecord;
 import org.hopproof.net.Identity;
 import org.hopproof.net.Transport;
+import org.hopproof.net.rpc.RpcException;
+import org.hopproof.net.rpc.RpcServer;
 import org.hopproof.prover.replication.Messages.Request;
 import org.hopproof.prover.replication.Messages.Response;
 import org.hopproof.prover.store.StoredNetwork.Format;
@@ -45,7 +44,8 @@ final class RejoinListener implements AutoCloseable {
         host = identity.getFingerprint();
         mirror = LogMirror.start(log, Clock.SYSTEM);
         try {
-            channel = RpcServer.listen(transport, transport.getNextEventLoop(), address, identity, Session::new);
+            channel = RpcServer.listen(
+                    transport, transport.getNextEventLoop(), address, identity, HostMethod.class, Session::new);
         } catch (IOException | RuntimeException e) {
             mirror.close();
             log.close();
@@ -75,7 +75,7 @@ final class RejoinListener implements AutoCloseable {
         return IntStream.range(0, directory.getSize()).filter(index -> directory.isHostedBy(index, hostIndex));
     }
 
-    private final class Session implements RpcServer.Session {
+    private final class Session implements RpcServer.Session<HostMethod> {
         private final Fingerprint client;
 
         Session(Fingerprint client) {
@@ -95,15 +95,15 @@ final class RejoinListener implements AutoCloseable {
 
         /** A host sends copies only after a heartbeat and a read have succeeded. */
         @Override
-        public CompletableFuture<ByteBuf> handleRequest(Method method, byte[] payload) throws RpcException {
+        public CompletableFuture<ByteBuf> handleRequest(HostMethod method, byte[] payload) throws RpcException {
             if (getAccess() == RpcServer.Access.NONE) {
                 throw new RpcException(RpcException.Code.DENIED, "host " + client + " is not a host of its networks");
             }
-            if (method == Method.READ_NETWORKS) {
+            if (method == HostMethod.READ_NETWORKS) {
                 Format format = Messages.selectFormat(payload);
                 return createResponse(Binary.encode(output -> Messages.writeNetworks(List.of(), output, format)));
             }
-            if (method == Method.REPLICATE) {
+            if (method == HostMethod.REPLICATE) {
                 Request request = Binary.decode(payload, Request::readFrom);
                 request.networks().stream()
                         .flatMap(network -> network.secrets().hosts().stream())

@@ -20,17 +20,16 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.hopproof.core.path.Asn;
 import org.hopproof.log.client.LogMirror;
-import org.hopproof.log.directory.Binary;
-import org.hopproof.log.directory.HostRecord;
-import org.hopproof.log.wire.Method;
-import org.hopproof.log.wire.RpcClient;
-import org.hopproof.log.wire.RpcException;
-import org.hopproof.log.wire.RpcServer;
 import org.hopproof.net.Address;
+import org.hopproof.net.Binary;
 import org.hopproof.net.Fingerprint;
+import org.hopproof.net.HostRecord;
 import org.hopproof.net.Identity;
 import org.hopproof.net.TaskGuard;
 import org.hopproof.net.Transport;
+import org.hopproof.net.rpc.RpcClient;
+import org.hopproof.net.rpc.RpcException;
+import org.hopproof.net.rpc.RpcServer;
 import org.hopproof.prover.budget.BudgetGroup;
 import org.hopproof.prover.replication.Messages.Request;
 import org.hopproof.prover.replication.Messages.Response;
@@ -252,13 +251,18 @@ public final class Replicator implements AutoCloseable {
         }
         if (address != null) {
             listener = RpcServer.listen(
-                    getTransport(), getTransport().getNextEventLoop(), address, settings.identity(), Session::new);
+                    getTransport(),
+                    getTransport().getNextEventLoop(),
+                    address,
+                    settings.identity(),
+                    HostMethod.class,
+                    Session::new);
             listenAddress = address;
         }
     }
 
     /** The requests of one connection. Its access is checked for each, since a partner may be removed. */
-    private final class Session implements RpcServer.Session {
+    private final class Session implements RpcServer.Session<HostMethod> {
         private final Fingerprint client;
 
         Session(Fingerprint client) {
@@ -279,7 +283,7 @@ public final class Replicator implements AutoCloseable {
         }
 
         @Override
-        public CompletableFuture<ByteBuf> handleRequest(Method method, byte[] payload) throws RpcException {
+        public CompletableFuture<ByteBuf> handleRequest(HostMethod method, byte[] payload) throws RpcException {
             if (getAccess() == RpcServer.Access.NONE) {
                 throw new RpcException(RpcException.Code.DENIED, "host " + client + " is not a host of its networks");
             }

@@ -6,10 +6,9 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
-import org.hopproof.log.directory.Binary;
-import org.hopproof.log.wire.Method;
-import org.hopproof.log.wire.RpcClient;
-import org.hopproof.log.wire.RpcException;
+import org.hopproof.net.Binary;
+import org.hopproof.net.rpc.RpcClient;
+import org.hopproof.net.rpc.RpcException;
 import org.hopproof.prover.replication.SharedSettings.Snapshot;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -89,7 +88,7 @@ final class SettingsLink {
 
     private CompletableFuture<Void> exchangeSettings(SharedSettings settings, Map<Integer, Snapshot> snapshots) {
         return client.call(
-                        Method.MERGE_SETTINGS,
+                        HostMethod.MERGE_SETTINGS,
                         settings.encodeMessage(snapshots, partner),
                         response -> Binary.readFixed(response, response.readableBytes()))
                 .thenAcceptAsync(

@@ -24,7 +24,7 @@ import javax.crypto.spec.SecretKeySpec;
 import org.hopproof.core.BadInputException;
 import org.hopproof.core.crypto.Secrets;
 import org.hopproof.core.crypto.Sha256;
-import org.hopproof.log.directory.Binary;
+import org.hopproof.net.Binary;
 import org.hopproof.net.DurableFiles;
 import org.hopproof.net.Json;
 import org.hopproof.prover.budget.BudgetSettings;

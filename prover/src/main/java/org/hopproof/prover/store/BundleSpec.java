@@ -1,7 +1,7 @@
 package org.hopproof.prover.store;
 
 import io.netty.buffer.ByteBuf;
-import org.hopproof.log.directory.Binary;
+import org.hopproof.net.Binary;
 
 /**
  * With the tree, this determines every entry of a root's bundle. It never changes, because the difference between two

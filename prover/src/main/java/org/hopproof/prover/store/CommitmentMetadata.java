@@ -1,7 +1,7 @@
 package org.hopproof.prover.store;
 
 import io.netty.buffer.ByteBuf;
-import org.hopproof.log.directory.Binary;
+import org.hopproof.net.Binary;
 
 /**
  * What takes effect with a commitment's root, besides its providers and peers. Immutable.

@@ -6,7 +6,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.hopproof.core.policy.Policy;
-import org.hopproof.log.directory.Binary;
+import org.hopproof.net.Binary;
 
 /**
  * The changes of a network's customers, as a last-writer-wins map that overrides the list in any commitment. They stay

@@ -7,7 +7,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
-import org.hopproof.log.directory.Binary;
+import org.hopproof.net.Binary;
 import org.hopproof.net.Fingerprint;
 import org.jspecify.annotations.Nullable;
 

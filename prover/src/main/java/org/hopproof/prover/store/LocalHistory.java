@@ -6,8 +6,8 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
-import org.hopproof.log.directory.Binary;
 import org.hopproof.log.directory.NetworkKeys;
+import org.hopproof.net.Binary;
 
 /**
  * What one host remembers of a network's earlier states, so that it recognizes one to which a revocation or a forced

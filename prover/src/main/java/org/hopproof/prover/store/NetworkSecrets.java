@@ -10,10 +10,10 @@ import java.util.List;
 import java.util.Set;
 import org.hopproof.core.crypto.Secrets;
 import org.hopproof.core.crypto.Sha256;
-import org.hopproof.log.directory.Binary;
-import org.hopproof.log.directory.HostRecord;
 import org.hopproof.log.directory.NetworkKeys;
+import org.hopproof.net.Binary;
 import org.hopproof.net.Fingerprint;
+import org.hopproof.net.HostRecord;
 import org.hopproof.prover.budget.BudgetState;
 import org.jspecify.annotations.Nullable;
 

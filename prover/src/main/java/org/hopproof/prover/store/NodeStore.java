@@ -15,9 +15,11 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
 import org.hopproof.core.BadInputException;
 import org.hopproof.core.path.Asn;
-import org.hopproof.log.directory.Binary;
+import org.hopproof.net.Binary;
+import org.hopproof.net.Database;
 import org.hopproof.net.DurableFiles;
 import org.hopproof.net.Fingerprint;
+import org.hopproof.net.SqliteLibrary;
 
 /**
  * The secrets of one host's networks, in one SQLite file with mode 0600. A write is durable when its method returns;

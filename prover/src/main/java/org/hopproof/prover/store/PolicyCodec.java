@@ -4,7 +4,7 @@ import io.netty.buffer.ByteBuf;
 import java.util.Arrays;
 import java.util.List;
 import org.hopproof.core.policy.Policy;
-import org.hopproof.log.directory.Binary;
+import org.hopproof.net.Binary;
 
 /** Providers, peers and customers, each as a count and its ASNs, in big-endian 32-bit words. */
 final class PolicyCodec {

@@ -8,11 +8,11 @@ import java.util.List;
 import java.util.Objects;
 import org.hopproof.core.crypto.Secrets;
 import org.hopproof.core.crypto.Sha256;
-import org.hopproof.log.directory.Binary;
 import org.hopproof.log.directory.Directory;
-import org.hopproof.log.directory.HostRecord;
 import org.hopproof.log.directory.NetworkKeys;
+import org.hopproof.net.Binary;
 import org.hopproof.net.Fingerprint;
+import org.hopproof.net.HostRecord;
 import org.hopproof.prover.budget.BudgetSettings;
 import org.hopproof.prover.budget.BudgetState;
 

@@ -3,7 +3,7 @@ package org.hopproof.prover.store;
 import io.netty.buffer.ByteBuf;
 import org.hopproof.core.crypto.Sha256;
 import org.hopproof.core.policy.Policy;
-import org.hopproof.log.directory.Binary;
+import org.hopproof.net.Binary;
 
 /** All that is needed, with the directory, to rebuild one tree and its bundle. The log decides whether it is current. */
 public record StoredCommitment(

@@ -6,8 +6,9 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import org.hopproof.core.policy.Policy;
-import org.hopproof.log.directory.Binary;
 import org.hopproof.log.directory.NetworkKeys;
+import org.hopproof.net.Binary;
+import org.hopproof.net.Database;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the networks of a version 1 store or backup. Both have these rows; a backup has them in JSON. */

@@ -15,16 +15,15 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
-import org.hopproof.log.directory.Binary;
-import org.hopproof.log.directory.HostRecord;
-import org.hopproof.log.wire.Method;
-import org.hopproof.log.wire.RpcClient;
-import org.hopproof.log.wire.RpcServer;
+import org.hopproof.net.Binary;
 import org.hopproof.net.Clock;
 import org.hopproof.net.Fingerprint;
+import org.hopproof.net.HostRecord;
 import org.hopproof.net.Identity;
 import org.hopproof.net.TestAddresses;
 import org.hopproof.net.Transport;
+import org.hopproof.net.rpc.RpcClient;
+import org.hopproof.net.rpc.RpcServer;
 import org.hopproof.prover.budget.Budget;
 import org.hopproof.prover.budget.BudgetGroup;
 import org.hopproof.prover.budget.BudgetReport.Status;
@@ -66,7 +65,12 @@ class PartnerLinkTest {
                         tasks::add,
                         () -> {})) {
             RpcServer.listen(
-                    transport, transport.getNextEventLoop(), record.address(), committer, client -> legacyHost);
+                    transport,
+                    transport.getNextEventLoop(),
+                    record.address(),
+                    committer,
+                    HostMethod.class,
+                    client -> legacyHost);
             Budget budget = budgets.getBudget(ASN);
             budget.assignShare(local, hosts, hosts);
             pollLink(link, budgets, partner::isUp);
@@ -108,7 +112,7 @@ class PartnerLinkTest {
     }
 
     /** Sends its ledger only on request, since it does not change. */
-    private static final class LegacyHost implements RpcServer.Session {
+    private static final class LegacyHost implements RpcServer.Session<HostMethod> {
         final AtomicInteger callCount = new AtomicInteger();
         final AtomicInteger ledgerRequestCount = new AtomicInteger();
         private final byte[] ledger;
@@ -123,7 +127,7 @@ class PartnerLinkTest {
         }
 
         @Override
-        public CompletableFuture<ByteBuf> handleRequest(Method method, byte[] payload) {
+        public CompletableFuture<ByteBuf> handleRequest(HostMethod method, byte[] payload) {
             boolean needsLedgers =
                     Binary.decode(payload, Messages.Request::readFrom).needsLedgers();
             ledgerRequestCount.addAndGet(needsLedgers ? 1 : 0);

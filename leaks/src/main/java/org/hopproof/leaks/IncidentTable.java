@@ -1,0 +1,186 @@
+package org.hopproof.leaks;
+
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
+import org.hopproof.core.path.Update;
+import org.hopproof.net.Clock;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The incidents of all networks of a host, and which of them are not saved yet. Confined to the tracker's thread, except
+ * for {@link #findRoute}.
+ */
+final class IncidentTable {
+    /** Past it, the leaks through further links form one incident for each network. */
+    static final int MAX_UNCLOSED_COUNT = 10_000;
+
+    static final int MAX_CLOSED_COUNT = 10_000;
+
+    /** After a restart, routers first have to reconnect and send their tables. */
+    private static final int RESTART_HOLD_DOWN_FACTOR = 5;
+
+    /** The incidents that changed, and those that left the history, since the tracker last saved. */
+    final Set<Incident> changedIncidents = new LinkedHashSet<>();
+
+    final List<Incident> evictedIncidents = new ArrayList<>();
+
+    /** The notifications that the webhook has not been given yet, in the order of their events. */
+    final List<Notification> newNotifications = new ArrayList<>();
+
+    /** The routes of all incidents. */
+    final RouteRecords records = new RouteRecords();
+
+    /**
+     * The tracker's thread holds it to change routes or {@link #unclosedIncidents}, and never while it waits for the disk.
+     * It is fair, so {@link #findRoute} waits for at most one slice of changes.
+     */
+    final Lock routeLock = new ReentrantLock(true);
+
+    private final Clock clock;
+    private final long holdDownNanos;
+    private final boolean hasWebhook;
+    private final Map<Integer, NavigableMap<Long, Incident>> incidentsByNetwork = new HashMap<>();
+    private final Map<Incident.Link, Incident> unclosedIncidents = new HashMap<>();
+    private final Queue<Incident> closedIncidents = new ArrayDeque<>();
+    private final List<Incident> startedIncidents = new ArrayList<>();
+    private long lastId;
+
+    IncidentTable(LeakSettings settings, Clock clock) {
+        this.clock = clock;
+        holdDownNanos = TimeUnit.SECONDS.toNanos(settings.holdDownSeconds());
+        hasWebhook = settings.webhookUrl() != null;
+    }
+
+    /**
+     * Adds the stored incidents, which are in order of id, before any new one. If an entry is damaged, it throws and adds
+     * none.
+     */
+    void restoreIncidents(List<IncidentStore.Entry> entries) {
+        List<Incident> restored = entries.stream()
+                .map(entry -> new Incident(entry, records, clock.getWallMillis()))
+                .toList();
+        for (int index = 0; index < restored.size(); index++) {
+            Incident incident = restored.get(index);
+            incident.closeNanos = clock.getMonotonicNanos() + RESTART_HOLD_DOWN_FACTOR * holdDownNanos;
+            addIncident(incident);
+            if (entries.get(index).report().end() == null) {
+                changedIncidents.add(incident);
+            }
+            if (incident.isStartNotificationDue) {
+                newNotifications.add(new Notification(incident, true));
+            }
+            if (incident.isEndNotificationDue) {
+                newNotifications.add(new Notification(incident, false));
+            }
+        }
+        // The sort is stable, so equal times stay in order of id.
+        newNotifications.sort(
+                Comparator.comparing(notification -> notification.computeTime(Duration.ofNanos(holdDownNanos))));
+    }
+
+    private void addIncident(Incident incident) {
+        lastId = incident.id;
+        getIncidents(incident.link.verifier()).put(incident.id, incident);
+        if (incident.isClosed) {
+            closedIncidents.add(incident);
+        } else {
+            unclosedIncidents.put(incident.link, incident);
+        }
+    }
+
+    /** Returns the incidents of one network by id. */
+    NavigableMap<Long, Incident> getIncidents(int verifier) {
+        return incidentsByNetwork.computeIfAbsent(verifier, ignored -> new TreeMap<>());
+    }
+
+    /** Returns the key of a listed route of {@code verifier} with the prefix and the path of {@code update}, or null. Thread-safe. */
+    @Nullable
+    RouteKey findRoute(int verifier, Update update) {
+        routeLock.lock();
+        try {
+            return unclosedIncidents.values().stream()
+                    .filter(incident -> incident.link.verifier() == verifier)
+                    .map(incident -> incident.findRoute(update))
+                    .filter(Objects::nonNull)
+                    .findFirst()
+                    .orElse(null);
+        } finally {
+            routeLock.unlock();
+        }
+    }
+
+    /** Returns the incident that a route on {@code path} belongs to, which may be a new one. */
+    Incident selectIncident(Incident.Link pathLink, LeakedPath path, Prefix prefix) {
+        Incident.Link link = pathLink;
+        if (unclosedIncidents.size() >= MAX_UNCLOSED_COUNT && !unclosedIncidents.containsKey(link)) {
+            link = new Incident.Link(link.verifier(), 0, 0);
+        }
+        Incident incident = unclosedIncidents.get(link);
+        if (incident == null) {
+            incident = new Incident(lastId + 1, link, path, prefix, records, clock.getWallMillis());
+            incident.isStartNotificationDue = hasWebhook;
+            addIncident(incident);
+            startedIncidents.add(incident);
+            newNotifications.add(new Notification(incident, true));
+        }
+        return incident;
+    }
+
+    /** Returns the incidents that have started since the last call. */
+    List<Incident> takeStartedIncidents() {
+        List<Incident> started = List.copyOf(startedIncidents);
+        startedIncidents.clear();
+        return started;
+    }
+
+    long getLastId() {
+        return lastId;
+    }
+
+    void startHoldDown(Incident incident) {
+        incident.closeNanos = clock.getMonotonicNanos() + holdDownNanos;
+    }
+
+    /** Closes the incidents whose hold-down has ended, and evicts the oldest closed ones past the limit. */
+    void closeExpiredIncidents() {
+        long nowNanos = clock.getMonotonicNanos();
+        List<Incident> expired = unclosedIncidents.values().stream()
+                .filter(incident -> !incident.isOpen() && nowNanos - incident.closeNanos >= 0)
+                .sorted(Comparator.<Incident>comparingLong(incident -> incident.closeNanos - nowNanos)
+                        .thenComparingLong(incident -> incident.id))
+                .toList();
+        routeLock.lock();
+        try {
+            expired.forEach(incident -> unclosedIncidents.remove(incident.link));
+        } finally {
+            routeLock.unlock();
+        }
+        for (Incident incident : expired) {
+            incident.isClosed = true;
+            incident.isEndNotificationDue = hasWebhook;
+            newNotifications.add(new Notification(incident, false));
+            closedIncidents.add(incident);
+            changedIncidents.add(incident);
+        }
+        while (closedIncidents.size() > MAX_CLOSED_COUNT) {
+            Incident evicted = closedIncidents.remove();
+            getIncidents(evicted.link.verifier()).remove(evicted.id);
+            changedIncidents.remove(evicted);
+            evictedIncidents.add(evicted);
+        }
+    }
+}

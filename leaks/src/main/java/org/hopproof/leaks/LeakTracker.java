@@ -1,0 +1,297 @@
+package org.hopproof.leaks;
+
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
+import org.hopproof.core.path.Update;
+import org.hopproof.net.Clock;
+import org.hopproof.net.HttpUrls;
+import org.hopproof.net.TaskGuard;
+import org.hopproof.node.Host;
+import org.hopproof.node.Node;
+import org.hopproof.verifier.WatchedTable;
+import org.hopproof.verifier.cache.HeapBudget;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps the routes that leak now on a host, groups them into incidents, saves those and notifies the webhook.
+ *
+ * <p>A verifier's thread only appends to a queue, and never waits for the tracker or wakes it. One thread of the tracker
+ * owns all other state, polls that queue and runs the queries. It also waits for the disk, so {@link #attachListedTokens}
+ * does not use it. Thread-safe.
+ */
+public final class LeakTracker implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(LeakTracker.class);
+    private static final int POLL_MILLIS = 50;
+    private static final int SAVE_MILLIS = 1000;
+
+    /** Each request for omitted reports makes the verifiers evaluate up to this many paths. */
+    private static final int MAX_REINDEX_COUNT = 16_384;
+
+    private static final int REINDEX_MILLIS = 3000;
+
+    /** A query waits for at most this many changes. */
+    private static final int MAX_SLICE_CHANGE_COUNT = 16_384;
+
+    /**
+     * @param maxBytes the memory of the indexes, past which a new leak is only counted
+     * @param heap the budget that they and the queue share with the host's other tables
+     * @param firstRetryDelay the webhook's delay after a failure, which doubles with each further one
+     */
+    record Limits(long maxBytes, HeapBudget heap, Duration firstRetryDelay) {
+        long getFreeBytes(long usedBytes) {
+            return Math.min(maxBytes - usedBytes, heap.getFreeBytes());
+        }
+
+        /** The queue has the indexes' free memory, and at least an eighth of {@code maxBytes} to update full ones. */
+        boolean hasQueueCapacity(long usedBytes, long queuedBytes) {
+            return queuedBytes < maxBytes / 8 || getFreeBytes(usedBytes + queuedBytes) > 0;
+        }
+    }
+
+    /** Calls {@link WatchedTable#repeatLeakReports} for network {@code asn}. */
+    @FunctionalInterface
+    interface ReportRequester {
+        void repeatLeakReports(int asn, long sessionId, long[] routeIds);
+    }
+
+    private final ScheduledExecutorService executor =
+            Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory("leak-tracker", true));
+    private final AtomicLong usedBytes = new AtomicLong();
+    private final LeakEventLog events = new LeakEventLog();
+    private final Map<Integer, LeakIndex> indexes = new HashMap<>();
+    private final Clock clock;
+    final ChangeQueue changes;
+    private final IncidentTable incidents;
+    private final @Nullable Webhook webhook;
+    private final long lastRestoredId;
+    private @Nullable IncidentStore store;
+    private boolean isSliceScheduled;
+    private volatile long startedIncidentCount;
+    private volatile @Nullable String historyError;
+
+    /** Starts to follow the networks of {@code host}, which must have no route yet. */
+    public static LeakTracker start(LeakSettings settings, Host host, Path dataDirectory) {
+        List<Integer> asns = host.getNodes().stream().map(Node::getAsn).toList();
+        LeakTracker tracker = new LeakTracker(
+                settings,
+                asns,
+                dataDirectory,
+                host.getClock(),
+                new Limits(Runtime.getRuntime().maxMemory() / 5, host.getHeapBudget(), Duration.ofSeconds(1)),
+                (asn, sessionId, routeIds) -> Objects.requireNonNull(host.findNode(asn))
+                        .getWatchedTable()
+                        .repeatLeakReports(sessionId, routeIds));
+        host.getNodes().forEach(node -> node.getWatchedTable().addListener(tracker.createListener(node.getAsn())));
+        return tracker;
+    }
+
+    /** An unreadable history does not stop the node; {@link #getStatus} reports it. */
+    LeakTracker(
+            LeakSettings settings,
+            List<Integer> asns,
+            Path dataDirectory,
+            Clock clock,
+            Limits limits,
+            ReportRequester requester) {
+        this.clock = clock;
+        changes = new ChangeQueue(
+                asn -> Objects.requireNonNull(indexes.get(asn)),
+                queuedBytes -> limits.hasQueueCapacity(usedBytes.get(), queuedBytes));
+        limits.heap().addUsage(usedBytes::get);
+        limits.heap().addUsage(changes::getQueuedBytes);
+        incidents = new IncidentTable(settings, clock);
+        String url = settings.webhookUrl();
+        webhook = url == null
+                ? null
+                : new Webhook(
+                        HttpUrls.parse("webhook_url", url),
+                        executor,
+                        limits.firstRetryDelay(),
+                        incidents.changedIncidents::add);
+        restoreHistory(dataDirectory);
+        lastRestoredId = incidents.getLastId();
+        BooleanSupplier hasCapacity = () -> limits.getFreeBytes(usedBytes.get()) > 0;
+        asns.forEach(asn -> indexes.put(asn, new LeakIndex(asn, incidents, events, usedBytes, hasCapacity)));
+        executor.scheduleWithFixedDelay(
+                TaskGuard.guardTask(this::applyChanges), POLL_MILLIS, POLL_MILLIS, TimeUnit.MILLISECONDS);
+        executor.scheduleWithFixedDelay(
+                TaskGuard.guardTask(this::saveAndNotify), SAVE_MILLIS, SAVE_MILLIS, TimeUnit.MILLISECONDS);
+        executor.scheduleWithFixedDelay(
+                TaskGuard.guardTask(() -> requestOmittedLeaks(requester)),
+                REINDEX_MILLIS,
+                REINDEX_MILLIS,
+                TimeUnit.MILLISECONDS);
+    }
+
+    private void requestOmittedLeaks(ReportRequester requester) {
+        int remainingCount = MAX_REINDEX_COUNT;
+        for (LeakIndex index : indexes.values()) {
+            remainingCount -= index.requestOmittedLeaks(requester, remainingCount);
+        }
+    }
+
+    WatchedTable.Listener createListener(int asn) {
+        return changes.createListener(asn);
+    }
+
+    private void restoreHistory(Path dataDirectory) {
+        try {
+            store = new IncidentStore(dataDirectory);
+            incidents.restoreIncidents(store.loadEntries());
+        } catch (IOException | RuntimeException e) {
+            String cause = e instanceof IOException
+                    ? e.getMessage()
+                    : dataDirectory.resolve(IncidentStore.FILE_NAME) + " has a damaged incident: " + e;
+            historyError = cause + "; move the file away and restart the node to begin a new history";
+            LOG.error("Incidents will not be saved: {}", historyError);
+            closeStore();
+        }
+    }
+
+    /** An exception would cancel a periodic task for good. */
+    private void applyChanges() {
+        long nowMillis = clock.getWallMillis();
+        Set<LeakIndex> changedIndexes = new HashSet<>();
+        int count = 0;
+        incidents.routeLock.lock();
+        try {
+            for (LeakIndex index;
+                    count < MAX_SLICE_CHANGE_COUNT && (index = changes.applyChange(nowMillis)) != null;
+                    count++) {
+                changedIndexes.add(index);
+            }
+        } finally {
+            incidents.routeLock.unlock();
+        }
+        // Before anything reports a new incident, so that a crash neither loses it nor gives its id to another.
+        saveIncidents(incidents.takeStartedIncidents());
+        changedIndexes.forEach(LeakIndex::publishCounts);
+        startedIncidentCount = incidents.getLastId() - lastRestoredId;
+        events.notifySubscribers();
+        if (count == MAX_SLICE_CHANGE_COUNT && !isSliceScheduled && !executor.isShutdown()) {
+            isSliceScheduled = true;
+            executor.execute(() -> {
+                isSliceScheduled = false;
+                TaskGuard.guardTask(this::applyChanges).run();
+            });
+        }
+    }
+
+    /** Saves first, so that no restart can notify the start of one incident under two ids. */
+    private void saveAndNotify() {
+        incidents.closeExpiredIncidents();
+        if (saveIncidents(incidents.changedIncidents)) {
+            incidents.changedIncidents.clear();
+        }
+        if (webhook != null) {
+            webhook.enqueueNotifications(incidents.newNotifications);
+            incidents.evictedIncidents.forEach(webhook::dropIncident);
+        }
+        incidents.newNotifications.clear();
+        incidents.evictedIncidents.clear();
+    }
+
+    private boolean saveIncidents(Collection<Incident> changed) {
+        if (store == null || changed.isEmpty()) {
+            return true;
+        }
+        List<IncidentStore.Entry> entries =
+                changed.stream().map(Incident::createEntry).toList();
+        try {
+            store.applyChanges(
+                    entries,
+                    incidents.evictedIncidents.stream()
+                            .map(incident -> incident.id)
+                            .toList());
+            historyError = null;
+        } catch (IOException e) {
+            historyError = e.getMessage();
+        }
+        return historyError == null;
+    }
+
+    public CompletableFuture<IncidentPage> listIncidents(int asn, LeakQuery query, boolean isOpenFirst) {
+        return CompletableFuture.supplyAsync(
+                () -> {
+                    applyChanges();
+                    return IncidentPage.select(incidents.getIncidents(asn).values(), query, isOpenFirst);
+                },
+                executor);
+    }
+
+    public CompletableFuture<RoutePage> listRoutes(int asn, LeakQuery query) {
+        return CompletableFuture.supplyAsync(
+                () -> {
+                    applyChanges();
+                    return new RoutePage(asn, incidents.getIncidents(asn).values(), query);
+                },
+                executor);
+    }
+
+    /** Returns {@code update} with the link tokens of the listed leak that has its prefix and path, if there is one. */
+    public CompletableFuture<Update> attachListedTokens(Node node, Update update) {
+        RouteKey key = incidents.findRoute(node.getAsn(), update);
+        return key == null
+                ? CompletableFuture.completedFuture(update)
+                : node.getWatchedTable().attachLeakTokens(key.sessionId(), key.routeId(), update);
+    }
+
+    public LeakEventLog getEvents() {
+        return events;
+    }
+
+    public LeakCounts getCounts(int asn) {
+        return Objects.requireNonNull(indexes.get(asn)).getCounts();
+    }
+
+    public LeakStatus getStatus() {
+        return new LeakStatus(
+                indexes.values().stream().map(LeakIndex::getCounts).reduce(LeakCounts.NONE, LeakCounts::add),
+                startedIncidentCount,
+                webhook == null ? 0 : webhook.getFailureCount(),
+                webhook == null ? null : webhook.getLastError(),
+                historyError);
+    }
+
+    /** Saves the incidents. Notifications that are still due are sent after the next start. */
+    @Override
+    public void close() {
+        Runnable saveAndStop = () -> {
+            applyChanges();
+            saveIncidents(incidents.changedIncidents);
+            closeStore();
+            executor.shutdownNow();
+        };
+        if (!executor.isShutdown()) {
+            CompletableFuture.runAsync(saveAndStop, executor).join();
+        }
+    }
+
+    private void closeStore() {
+        try {
+            if (store != null) {
+                store.close();
+            }
+        } catch (IOException e) {
+            LOG.warn("Cannot close the history of incidents", e);
+        }
+        store = null;
+    }
+}

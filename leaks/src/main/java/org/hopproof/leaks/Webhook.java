@@ -1,0 +1,178 @@
+package org.hopproof.leaks;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.netty.handler.codec.DateFormatter;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.time.Duration;
+import java.util.Date;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import org.hopproof.net.Json;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Posts the due notifications of incidents, one at a time and in order. The body names no relationship and holds no
+ * citation, because its receiver is often another company's service. Confined to the tracker's thread, except for the
+ * getters.
+ */
+final class Webhook {
+    static final int MAX_ATTEMPT_COUNT = 8;
+
+    private static final Logger LOG = LoggerFactory.getLogger(Webhook.class);
+    private static final Duration TIMEOUT = Duration.ofSeconds(10);
+    private static final Duration MAX_RETRY_AFTER = Duration.ofHours(1);
+    private static final Set<Integer> RETRYABLE_CLIENT_STATUSES = Set.of(408, 429);
+
+    /** @param retryAfterMillis 0 if the receiver asked for no delay */
+    private record Failure(String message, boolean isRetryable, long retryAfterMillis) {}
+
+    private final HttpClient client = HttpClient.newBuilder()
+            .version(HttpClient.Version.HTTP_1_1)
+            .connectTimeout(TIMEOUT)
+            .build();
+    private final URI url;
+    private final ScheduledExecutorService executor;
+    private final Duration firstRetryDelay;
+    private final Consumer<Incident> changeListener;
+    private final Set<Notification> queue = new LinkedHashSet<>();
+    private boolean isSending;
+    private volatile long failureCount;
+    private volatile @Nullable String lastError;
+
+    /** @param changeListener receives an incident once one of its notifications is no longer due */
+    Webhook(URI url, ScheduledExecutorService executor, Duration firstRetryDelay, Consumer<Incident> changeListener) {
+        this.url = url;
+        this.executor = executor;
+        this.firstRetryDelay = firstRetryDelay;
+        this.changeListener = changeListener;
+    }
+
+    void enqueueNotifications(List<Notification> notifications) {
+        queue.addAll(notifications);
+        sendNext();
+    }
+
+    /** Cancels the notifications of an incident that was evicted from the history. */
+    @SuppressWarnings("NonAtomicVolatileUpdate")
+    void dropIncident(Incident incident) {
+        queue.remove(new Notification(incident, true));
+        queue.remove(new Notification(incident, false));
+        if (incident.isStartNotificationDue || incident.isEndNotificationDue) {
+            failureCount++;
+        }
+    }
+
+    private void sendNext() {
+        if (!isSending && !queue.isEmpty()) {
+            isSending = true;
+            sendAttempt(queue.iterator().next(), 1);
+        }
+    }
+
+    private void sendAttempt(Notification notification, int attemptNumber) {
+        ObjectNode body = createBody(notification.incident().createReport(), notification.isStart());
+        HttpRequest request = HttpRequest.newBuilder(url)
+                .timeout(TIMEOUT)
+                .header("Content-Type", "application/json")
+                .header("Idempotency-Key", body.path("key").asText())
+                .POST(HttpRequest.BodyPublishers.ofString(body.toString()))
+                .build();
+        client.sendAsync(request, HttpResponse.BodyHandlers.discarding())
+                .orTimeout(2 * TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
+                .handle(Webhook::classifyFailure)
+                .thenAcceptAsync(failure -> finishAttempt(notification, attemptNumber, failure), executor);
+    }
+
+    private static @Nullable Failure classifyFailure(HttpResponse<Void> response, @Nullable Throwable error) {
+        if (error != null) {
+            return new Failure(
+                    String.valueOf(error instanceof CompletionException ? error.getCause() : error), true, 0);
+        }
+        int status = response.statusCode();
+        if (status / 100 == 2) {
+            return null;
+        }
+        return new Failure(
+                "HTTP status " + status,
+                status >= 500 || RETRYABLE_CLIENT_STATUSES.contains(status),
+                parseRetryAfter(response.headers().firstValue("Retry-After").orElse(""), System.currentTimeMillis()));
+    }
+
+    /** Returns the milliseconds that {@code header} asks for, as seconds or as a date; 0 if it is malformed. */
+    static long parseRetryAfter(String header, long nowMillis) {
+        Date date = DateFormatter.parseHttpDate(header);
+        long delayMillis = header.matches("\\d{1,12}")
+                ? TimeUnit.SECONDS.toMillis(Long.parseLong(header))
+                : date == null ? 0 : date.toInstant().toEpochMilli() - nowMillis;
+        return Math.max(0, Math.min(delayMillis, MAX_RETRY_AFTER.toMillis()));
+    }
+
+    @SuppressWarnings("NonAtomicVolatileUpdate")
+    private void finishAttempt(Notification notification, int attemptNumber, @Nullable Failure failure) {
+        String error = failure == null ? null : failure.message();
+        lastError = error;
+        if (failure != null && failure.isRetryable() && attemptNumber < MAX_ATTEMPT_COUNT) {
+            executor.schedule(
+                    () -> sendAttempt(notification, attemptNumber + 1),
+                    failure.retryAfterMillis() > 0
+                            ? failure.retryAfterMillis()
+                            : firstRetryDelay.toMillis() << (attemptNumber - 1),
+                    TimeUnit.MILLISECONDS);
+            return;
+        }
+        isSending = false;
+        if (queue.remove(notification)) {
+            Incident incident = notification.incident();
+            if (error != null) {
+                failureCount++;
+                LOG.warn("The webhook failed {} times for incident {}: {}", attemptNumber, incident.id, error);
+            }
+            incident.isStartNotificationDue = false;
+            incident.isEndNotificationDue &= notification.isStart();
+            changeListener.accept(incident);
+        }
+        sendNext();
+    }
+
+    private static ObjectNode createBody(IncidentReport report, boolean isStart) {
+        String event = isStart ? "incident_started" : "incident_ended";
+        String link = report.leaker() == 0 ? "further links" : "AS" + report.leaker() + " to AS" + report.receiver();
+        String text = "Route leak %s at AS%d: %s, %d prefixes (incident %d)"
+                .formatted(
+                        isStart ? "started" : "ended", report.verifier(), link, report.peakPrefixCount(), report.id());
+        String alternatives = report.example().possiblyIncompletePolicies().stream()
+                .map(asn -> ", or the policy of AS" + asn + " is incomplete")
+                .collect(Collectors.joining());
+        ObjectNode incident = Json.MAPPER.valueToTree(report);
+        incident.withObjectProperty("example").retain("route", "is_leaker_certain", "possibly_incomplete_policies");
+        incident.withObject("/example/route").remove("neighbor_role");
+        ObjectNode body = Json.MAPPER
+                .createObjectNode()
+                .put("version", 1)
+                .put("event", event)
+                .put("key", report.verifier() + "-" + report.id() + "-" + report.start() + "-" + event)
+                .put("text", alternatives.isEmpty() ? text : text + ". Either that is a leak" + alternatives);
+        body.set("incident", incident);
+        return body;
+    }
+
+    long getFailureCount() {
+        return failureCount;
+    }
+
+    @Nullable
+    String getLastError() {
+        return lastError;
+    }
+}

@@ -1,0 +1,40 @@
+package org.hopproof.leaks.aspa;
+
+import java.util.Objects;
+import org.hopproof.core.BadInputException;
+import org.hopproof.net.HttpUrls;
+
+/**
+ * The {@code [aspa]} table of a node's configuration.
+ *
+ * @param source the JSON output of an RPKI validator: a file, or an HTTP or HTTPS URL
+ * @param refreshSeconds the time between two checks of the source: by default 2 s for a file and 300 s for a URL
+ * @param maxAgeSeconds the age from which the records are stale and not used
+ */
+public record AspaSettings(String source, Integer refreshSeconds, Integer maxAgeSeconds) {
+    /** The default expire interval of the RPKI-to-Router protocol (RFC 8210). */
+    private static final int DEFAULT_MAX_AGE_SECONDS = 7200;
+
+    public AspaSettings {
+        if (source == null || source.isBlank()) {
+            throw new BadInputException("source is missing; expected the file or URL of a validator's JSON output");
+        }
+        boolean isUrl = source.contains("://");
+        if (isUrl) {
+            HttpUrls.parse("source", source);
+        }
+        refreshSeconds = Objects.requireNonNullElse(refreshSeconds, isUrl ? 300 : 2);
+        maxAgeSeconds =
+                Objects.requireNonNullElse(maxAgeSeconds, Math.max(DEFAULT_MAX_AGE_SECONDS, 2 * refreshSeconds));
+        if (refreshSeconds < 1 || maxAgeSeconds <= refreshSeconds) {
+            throw new BadInputException("refresh_seconds " + refreshSeconds
+                    + " must be at least 1 and less than max_age_seconds " + maxAgeSeconds);
+        }
+    }
+
+    /** Returns the default settings for {@code source}. */
+    @SuppressWarnings("NullAway")
+    public static AspaSettings of(String source) {
+        return new AspaSettings(source, null, null);
+    }
+}

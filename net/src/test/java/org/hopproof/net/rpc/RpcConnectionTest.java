@@ -1,0 +1,123 @@
+package org.hopproof.net.rpc;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelException;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.hopproof.net.Address;
+import org.hopproof.net.HostRecord;
+import org.hopproof.net.Identity;
+import org.hopproof.net.Polling;
+import org.hopproof.net.Transport;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+class RpcConnectionTest {
+    private enum Method {
+        HELLO,
+        SYNC
+    }
+
+    private final Identity identity = Identity.generate();
+    private final AtomicBoolean isOutOfDescriptors = new AtomicBoolean();
+    private final AtomicBoolean isAtConnectionLimit = new AtomicBoolean();
+    private final CompletableFuture<Void> sessionClosed = new CompletableFuture<>();
+    private final Transport transport = new Transport("rpc-test", 1, Transport.Interceptor.NONE) {
+        @Override
+        protected Channel openSocket() {
+            if (isOutOfDescriptors.get()) {
+                throw new ChannelException("Too many open files");
+            }
+            return super.openSocket();
+        }
+    };
+
+    private final class ClientSession implements RpcServer.Session<Method> {
+        @Override
+        public RpcServer.Access getAccess() {
+            return RpcServer.Access.CLIENT;
+        }
+
+        @Override
+        public CompletableFuture<ByteBuf> handleRequest(Method method, byte[] payload) throws RpcException {
+            if (isAtConnectionLimit.get()) {
+                throw new RpcException(RpcException.Code.OVERLOADED, "too many connections");
+            }
+            return CompletableFuture.completedFuture(Unpooled.copyLong(7));
+        }
+
+        @Override
+        public void closeSession() {
+            sessionClosed.complete(null);
+        }
+    }
+
+    @AfterEach
+    void closeTransport() {
+        transport.close();
+    }
+
+    private RpcClient connectClient(Duration idleTimeout) throws IOException {
+        Channel server = RpcServer.listen(
+                transport,
+                transport.getNextEventLoop(),
+                new Address("127.0.0.1", 0),
+                identity,
+                Method.class,
+                fingerprint -> new ClientSession(),
+                idleTimeout);
+        Address address = new Address("127.0.0.1", ((InetSocketAddress) server.localAddress()).getPort());
+        return new RpcClient(
+                transport,
+                identity,
+                new HostRecord(address, identity.getFingerprint()),
+                new RpcClient.Hello(Method.HELLO, () -> new byte[0]));
+    }
+
+    /** Repeats the call while it times out or meets a closing connection, as either can on a loaded machine. */
+    private static String callUntil(RpcClient client, String expectedText) {
+        return Polling.waitUntil(
+                "a result with '" + expectedText + "'",
+                Duration.ofSeconds(90),
+                () -> client.call(Method.SYNC, new byte[0], input -> "value " + input.readLong())
+                        .exceptionally(failure -> RpcException.from(failure).getCode() + " " + failure.getMessage())
+                        .orTimeout(60, TimeUnit.SECONDS)
+                        .join(),
+                result -> result.contains(expectedText));
+    }
+
+    @Test
+    void callFailsWithoutAFreeDescriptorAndALaterOneSucceeds() throws IOException {
+        RpcClient client = connectClient(Duration.ofHours(1));
+        isOutOfDescriptors.set(true);
+        assertThat(callUntil(client, "Too many open files")).startsWith("UNAVAILABLE");
+
+        isOutOfDescriptors.set(false);
+        assertThat(callUntil(client, "value")).isEqualTo("value 7");
+    }
+
+    @Test
+    void refusedConnectionMakesTheClientTryAnotherReplica() throws IOException {
+        isAtConnectionLimit.set(true);
+
+        assertThat(callUntil(connectClient(Duration.ofHours(1)), "too many connections"))
+                .startsWith("UNAVAILABLE");
+    }
+
+    @Test
+    void serverClosesAnIdleConnectionAndTheClientOpensAnother() throws Exception {
+        RpcClient client = connectClient(Duration.ofMillis(500));
+        callUntil(client, "value");
+
+        sessionClosed.get(90, TimeUnit.SECONDS);
+        assertThat(callUntil(client, "value")).isEqualTo("value 7");
+    }
+}
