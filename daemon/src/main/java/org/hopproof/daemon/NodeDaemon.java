@@ -64,7 +64,7 @@ public final class NodeDaemon implements Closeable {
     /** In the order of closing. */
     private final Deque<AutoCloseable> resources;
 
-    final WarmUp warmUp;
+    private final WarmUp warmUp;
     private final Host host;
     private final RouterServer routerServer;
     private final StreamServer streamServer;
@@ -201,6 +201,10 @@ public final class NodeDaemon implements Closeable {
             closeResources(resources);
             throw e;
         }
+    }
+
+    public WarmUp getWarmUp() {
+        return warmUp;
     }
 
     private CompletableFuture<Void> startWarmUp(Host startedHost) {

@@ -64,7 +64,7 @@ class KnownIssuesTest {
     @KnownIssue
     @ParameterizedTest
     @MethodSource("listCommands")
-    void thePromiseHolds(String command, @TempDir Path directory) throws Exception {
+    void scriptExitsWithZero(String command, @TempDir Path directory) throws Exception {
         // The end of a PID namespace's first process ends all that the script has started.
         List<String> arguments = new ArrayList<>(List.of("unshare", "--net", "--pid", "--mount-proc", "--kill-child"));
         arguments.addAll(List.of("sh", "-c", NAMESPACE_SCRIPT, "sh"));

@@ -34,11 +34,6 @@ abstract class BundleHost extends Link {
     }
 
     @Override
-    protected int getFeatures() {
-        return Frames.FEATURE_BUNDLES;
-    }
-
-    @Override
     protected void handleBundleFrame(ByteBuf frame) throws IOException {
         int operation = frame.getByte(Frames.TYPE) == Frames.BUNDLES ? BundleFrames.getOperation(frame) : -1;
         if (operation == BundleFrames.READ) {

@@ -3,7 +3,6 @@ package org.hopproof.relay;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.EventLoop;
 import java.util.function.IntSupplier;
-import org.hopproof.relay.link.Frames;
 import org.hopproof.relay.link.Link;
 import org.hopproof.relay.store.BundlePeers;
 import org.jspecify.annotations.Nullable;
@@ -33,9 +32,8 @@ record BundleLinks(Forwarder forwarder, IntSupplier ownIndexSupplier, EventLoop 
 
     @Nullable
     Link findLink(int peerId) {
-        Link link = BundlePeers.isHost(peerId)
+        return BundlePeers.isHost(peerId)
                 ? forwarder.findHostLink(BundlePeers.getHostId(peerId), 0)
                 : forwarder.getPeer(peerId).selectLink(0);
-        return link != null && link.hasPeerFeature(Frames.FEATURE_BUNDLES) ? link : null;
     }
 }

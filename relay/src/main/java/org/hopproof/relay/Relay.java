@@ -342,11 +342,6 @@ public final class Relay implements AutoCloseable {
         }
 
         @Override
-        protected int getFeatures() {
-            return Frames.FEATURE_BUNDLES;
-        }
-
-        @Override
         protected boolean needsRoundTrip() {
             return hostIndex < 0;
         }

@@ -33,22 +33,16 @@ final class RawHost extends BundleHost implements LookupFrames.ResultListener {
     final BlockingQueue<String> results = new LinkedBlockingQueue<>();
 
     private final int slotCount;
-    private final int features;
 
-    RawHost(Channel channel, int slotCount, int features) {
+    RawHost(Channel channel, int slotCount) {
         super(channel, QueueBudget.createDefault());
         this.slotCount = slotCount;
-        this.features = features;
     }
 
     static RawHost connect(Transport transport, Relay relay, Identity identity, int slotCount) {
-        return connect(transport, relay, identity, slotCount, Frames.FEATURE_BUNDLES);
-    }
-
-    static RawHost connect(Transport transport, Relay relay, Identity identity, int slotCount, int features) {
         CompletableFuture<RawHost> host = new CompletableFuture<>();
         transport.connect(transport.getNextEventLoop(), relay.getAddress(), channel -> {
-            RawHost link = new RawHost(channel, slotCount, features);
+            RawHost link = new RawHost(channel, slotCount);
             link.attach(PinnedTls.createClientContext(identity, key -> true));
             host.complete(link);
         });
@@ -96,11 +90,6 @@ final class RawHost extends BundleHost implements LookupFrames.ResultListener {
     protected void handleClose() {
         isAccepted.complete(false);
         closed.complete(null);
-    }
-
-    @Override
-    protected int getFeatures() {
-        return features;
     }
 
     void publishBundles(Bundle... bundles) {

@@ -253,30 +253,6 @@ class RelayBundlesTest {
     }
 
     @Test
-    void hostAndRelayWithoutTheFeatureGetNoBundleFrames() throws Exception {
-        Identity oldRelayIdentity = Identity.generate();
-        listRelay(new Address("127.0.0.1", 1), oldRelayIdentity);
-        Identity oldHostIdentity = Identity.generate();
-        addMember(2, oldHostIdentity, 0).commitEpoch(1);
-        RawHost oldRelay = RawHost.connect(transport, relay, oldRelayIdentity, 0, 0);
-        RawHost oldHost = RawHost.connect(transport, relay, oldHostIdentity, 1, 0);
-        assertThat(List.of(oldRelay.isAccepted.join(), oldHost.isAccepted.join()))
-                .containsOnly(true);
-        member.commitEpoch(1);
-        for (int count = 0; count < 3; count++) {
-            assertThat(BundleFrames.readQuery(host.bundleFrames.take())).containsExactly(1);
-        }
-        publishEpoch(member, 2, 8);
-
-        host.sendMessage(Frames.QUESTIONS, 1, 0, 100);
-        host.sendMessage(Frames.QUESTIONS, 7, 1, 100);
-        for (RawHost link : List.of(oldHost, oldRelay)) {
-            assertThat(link.frames.take().readableBytes()).isEqualTo(100);
-            assertThat(link.bundleFrames).isEmpty();
-        }
-    }
-
-    @Test
     void hostsOwnRelaysShareTheirBundlesOnlyWithEachOther() throws Exception {
         Bundle shared = publishEpoch(member, 1, 8);
         List<RawHost> links = new ArrayList<>();

@@ -7,7 +7,7 @@ import static org.hopproof.relay.link.Timing.RETRY_MILLIS;
 import org.hopproof.log.directory.HostRoute;
 import org.hopproof.relay.link.RoundTripEstimator;
 import org.hopproof.relay.link.Timing;
-import org.hopproof.transport.DetourSearch.Route;
+import org.hopproof.transport.AlternateRouteSearch.Route;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,7 +29,7 @@ final class Destination {
     private static final int SECOND_RELAY_PENALTY = 1;
 
     /** The host's own reply outweighs every suspicion and estimate. */
-    private static final int DETOUR_PENALTY = -1;
+    private static final int ALTERNATE_ROUTE_PENALTY = -1;
 
     private static final int UNKNOWN_MILLIS = -1;
 
@@ -38,7 +38,7 @@ final class Destination {
 
     final int hostIndex;
     final AttemptRing attempts = new AttemptRing();
-    final Lateness lateness = new Lateness();
+    final LateReplyDetector lateReplyDetector = new LateReplyDetector();
     final OutstandingProbes probes = new OutstandingProbes();
     Peer peer;
 
@@ -86,26 +86,26 @@ final class Destination {
     /** Whether a probe has shown that the avoided route lacked the link between its relays. It outlasts that link's repair. */
     private boolean isAvoidedForLink;
 
-    /** Runs from the first retry of a silence until a route of the questions replies, or a detour is found. */
+    /** Runs from the first retry of a silence until a route of the questions replies, or an alternate route is found. */
     @Nullable
-    DetourSearch detourSearch;
+    AlternateRouteSearch alternateRouteSearch;
 
-    /** Runs from a late reply or a check of the detour until it has a result, for at most {@link Timing#REPLY_TIMEOUT_MILLIS}. */
+    /** Runs from a late reply or a check of the alternate route until it has a result, for at most {@link Timing#REPLY_TIMEOUT_MILLIS}. */
     @Nullable
     RouteComparison comparison;
 
     private int comparisonStartMillis;
 
-    /** If {@link #comparison} checks {@link #detour}, the route that the questions would take without it. */
+    /** If {@link #comparison} checks {@link #alternateRoute}, the route that the questions would take without it. */
     private @Nullable Route fallbackRoute;
 
     /** The result of the last search or comparison. It comes first unless it is avoided, until the round trips have followed. */
-    private @Nullable Route detour;
+    private @Nullable Route alternateRoute;
 
-    private int detourStartMillis;
+    private int alternateRouteStartMillis;
 
-    /** Whether a comparison has found {@link #detour}. The delay that it saw may be brief, so the comparison is repeated. */
-    private boolean isDetourCompared;
+    /** Whether a comparison has found {@link #alternateRoute}. The delay that it saw may be brief, so the comparison is repeated. */
+    private boolean isAlternateRouteCompared;
 
     /** By position in the host's route, its last reported round trip to that relay, and when that was reported or requested. */
     private final int[] accessMillis = {UNKNOWN_MILLIS, UNKNOWN_MILLIS};
@@ -132,8 +132,8 @@ final class Destination {
             avoidedLocalRelay = -1;
             avoidedRemoteRelay = -1;
         }
-        if (detour != null && nowMillis - detourStartMillis > AVOID_MILLIS) {
-            detour = null;
+        if (alternateRoute != null && nowMillis - alternateRouteStartMillis > AVOID_MILLIS) {
+            alternateRoute = null;
         }
         if (avoidedLocalRelay >= 0 && !isAvoidedForLink) {
             isAvoidedForLink = links.isRouteUnreachable(avoidedLocalRelay, avoidedRemoteRelay);
@@ -157,10 +157,11 @@ final class Destination {
                         + (local == slowLocal ? SLOW_PENALTY : 0)
                         + remotePenalty
                         + (isOneRelay ? 0 : SECOND_RELAY_PENALTY);
-                boolean isDetour = detour != null && detour.hasRelays(link.relayIndex, remoteRelays[remote]);
+                boolean isAlternateRoute =
+                        alternateRoute != null && alternateRoute.hasRelays(link.relayIndex, remoteRelays[remote]);
                 int penalty = ((bouncedRoutes & getRouteBit(local, remote)) != 0 ? BOUNCED_PENALTY : 0)
                         + (link.isPeerDraining() || links.isDraining(remoteRelays[remote]) ? DRAINING_PENALTY : 0)
-                        + (isDetour && !isDetourAvoided() ? DETOUR_PENALTY : estimatedPenalty);
+                        + (isAlternateRoute && !isAlternateRouteAvoided() ? ALTERNATE_ROUTE_PENALTY : estimatedPenalty);
                 if (penalty < lowestPenalty) {
                     lowestPenalty = penalty;
                     best = link;
@@ -173,31 +174,34 @@ final class Destination {
     }
 
     /** A bounce for an absent host avoids its relay over either link. */
-    private boolean isDetourAvoided() {
-        return detour != null
-                && detour.remoteRelay() == avoidedRemoteRelay
-                && (detour.localRelay() == avoidedLocalRelay || avoidedLocalRelay < 0);
+    private boolean isAlternateRouteAvoided() {
+        return alternateRoute != null
+                && alternateRoute.remoteRelay() == avoidedRemoteRelay
+                && (alternateRoute.localRelay() == avoidedLocalRelay || avoidedLocalRelay < 0);
     }
 
-    boolean isDetourCheckDue(int nowMillis) {
-        return detour != null && isDetourCompared && nowMillis - comparisonStartMillis > REPLY_TIMEOUT_MILLIS;
+    boolean isAlternateRouteCheckDue(int nowMillis) {
+        return alternateRoute != null
+                && isAlternateRouteCompared
+                && nowMillis - comparisonStartMillis > REPLY_TIMEOUT_MILLIS;
     }
 
     /**
      * Returns a new comparison of the connected routes, or null if the last is too recent, or the questions have no
      * alternative. An avoided route is left out, since the reply to its probe would end the avoidance.
      *
-     * @param isDetourCheck whether the result can only end {@link #detour}, so that lost probes cannot prolong it
+     * @param isAlternateRouteCheck whether the result can only end {@link #alternateRoute}, so that lost probes cannot prolong it
      */
     @Nullable
-    RouteComparison startComparison(RelayLinks links, boolean isDetourCheck, int nowMillis) {
-        int intervalMillis =
-                lateness.isPersistent(nowMillis) ? LATE_COMPARISON_INTERVAL_MILLIS : Timing.MAX_ROUND_TRIP_MILLIS;
+    RouteComparison startComparison(RelayLinks links, boolean isAlternateRouteCheck, int nowMillis) {
+        int intervalMillis = lateReplyDetector.isPersistent(nowMillis)
+                ? LATE_COMPARISON_INTERVAL_MILLIS
+                : Timing.MAX_ROUND_TRIP_MILLIS;
         if (Integer.compareUnsigned(nowMillis - comparisonStartMillis, intervalMillis) < 0) {
             return null;
         }
         comparisonStartMillis = nowMillis;
-        fallbackRoute = isDetourCheck ? findFallbackRoute(links, nowMillis) : null;
+        fallbackRoute = isAlternateRouteCheck ? findFallbackRoute(links, nowMillis) : null;
         RouteComparison started = new RouteComparison(new Route(localRelay, remoteRelay));
         for (int position = 0; position < links.getRelayCount(); position++) {
             RelayLinks.RelayLink link = links.findReadyLink(position);
@@ -211,13 +215,13 @@ final class Destination {
         return comparison;
     }
 
-    /** Returns the result of {@link #chooseRoute} without {@link #detour}, and leaves the current route unchanged. */
+    /** Returns the result of {@link #chooseRoute} without {@link #alternateRoute}, and leaves the current route unchanged. */
     private Route findFallbackRoute(RelayLinks links, int nowMillis) {
-        Route currentDetour = detour;
-        detour = null;
+        Route currentAlternateRoute = alternateRoute;
+        alternateRoute = null;
         chooseRoute(links, nowMillis);
         Route route = new Route(localRelay, remoteRelay);
-        detour = currentDetour;
+        alternateRoute = currentAlternateRoute;
         chooseRoute(links, nowMillis);
         return route;
     }
@@ -227,8 +231,8 @@ final class Destination {
         if (isEmpty && probes.recordEmptyReply(route, nowMillis)) {
             return;
         }
-        if (detourSearch != null && !detourSearch.recordReply(route)) {
-            detourSearch = null;
+        if (alternateRouteSearch != null && !alternateRouteSearch.recordReply(route)) {
+            alternateRouteSearch = null;
         }
         if (isEmpty && comparison != null) {
             comparison.recordEmptyReply(route);
@@ -245,29 +249,30 @@ final class Destination {
             return null;
         }
         comparison = null;
-        Route fasterRoute = running.findDetour(new Route(localRelay, remoteRelay));
+        Route fasterRoute = running.findAlternateRoute(new Route(localRelay, remoteRelay));
         if (fallbackRoute == null) {
             return fasterRoute;
         }
-        if (fasterRoute != null || (!fallbackRoute.equals(detour) && running.hasReply(fallbackRoute))) {
-            detour = null;
+        if (fasterRoute != null || (!fallbackRoute.equals(alternateRoute) && running.hasReply(fallbackRoute))) {
+            alternateRoute = null;
         }
         return null;
     }
 
-    /** Returns whether the search or the comparison has now found a detour. */
+    /** Returns whether the search or the comparison has now found an alternate route. */
     boolean advanceSearch(int elapsedMillis, int nowMillis) {
-        Route searchedRoute = detourSearch == null ? null : detourSearch.pollDetour(elapsedMillis);
+        Route searchedRoute =
+                alternateRouteSearch == null ? null : alternateRouteSearch.pollAlternateRoute(elapsedMillis);
         Route route = searchedRoute == null ? pollComparison(elapsedMillis, nowMillis) : searchedRoute;
         if (route == null) {
             return false;
         }
         comparison = null;
         avoidRoute(-1, -1, nowMillis);
-        detourSearch = null;
-        detour = route;
-        detourStartMillis = nowMillis;
-        isDetourCompared = searchedRoute == null;
+        alternateRouteSearch = null;
+        alternateRoute = route;
+        alternateRouteStartMillis = nowMillis;
+        isAlternateRouteCompared = searchedRoute == null;
         return true;
     }
 
@@ -331,8 +336,8 @@ final class Destination {
 
     /** Makes the next route share no relay with this one, where there is a choice. */
     void avoidRoute(int failedLocalRelay, int failedRemoteRelay, int nowMillis) {
-        // Only a confirmation may end the avoidance of a detour that has failed.
-        detour = isDetourAvoided() ? null : detour;
+        // Only a confirmation may end the avoidance of an alternate route that has failed.
+        alternateRoute = isAlternateRouteAvoided() ? null : alternateRoute;
         avoidedLocalRelay = failedLocalRelay;
         avoidedRemoteRelay = failedRemoteRelay;
         avoidStartMillis = nowMillis;

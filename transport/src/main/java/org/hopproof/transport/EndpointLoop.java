@@ -180,11 +180,9 @@ final class EndpointLoop implements RelayLinks.LinkListener {
 
     @Override
     public void onLinkOpen(RelayLink link, boolean isPreferred) {
-        if (link.hasPeerFeature(Frames.FEATURE_BUNDLES)) {
-            lookups.addLink(link, isPreferred);
-            if (slot == 0) {
-                offers.addLink(link);
-            }
+        lookups.addLink(link, isPreferred);
+        if (slot == 0) {
+            offers.addLink(link);
         }
     }
 

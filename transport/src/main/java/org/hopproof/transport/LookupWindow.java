@@ -11,7 +11,7 @@ import org.hopproof.relay.link.Timing;
  * drain it together. A delay that persists at the minimum window is therefore no queue of theirs, and becomes the base.
  *
  * A host whose base delay is too long would sustain a queue that the others adopt in turn. So the base delay decreases
- * while a full window gets late results. On a route whose jitter straddles the limit of lateness, the window would drift
+ * while a full window gets late results. On a route whose jitter straddles the limit of lateReplyDetector, the window would drift
  * to its minimum only after seconds. So a moderate delay that persists while the window limits nothing also becomes the
  * base. See journal/lookup-overload.md.
  */

@@ -10,7 +10,7 @@ import org.hopproof.core.commitment.OpeningVerifier;
  * answer for the whole directory, so a length shows a relay only their number.
  *
  * <p>Either list may be followed by a time on the prover's monotonic clock: the current time after replies, and the
- * message's expiry after questions. Release 0.3.0 writes none, and ignores it as an incomplete entry.
+ * message's expiry after questions.
  */
 final class Messages {
     static final int QUESTION_LENGTH = Integer.BYTES + Question.LENGTH;

@@ -3,7 +3,7 @@ package org.hopproof.transport;
 import java.util.ArrayList;
 import java.util.List;
 import org.hopproof.relay.link.Timing;
-import org.hopproof.transport.DetourSearch.Route;
+import org.hopproof.transport.AlternateRouteSearch.Route;
 
 /**
  * The unanswered probes of the routes to one host. An empty reply has no id, so that of an earlier probe on a slow route could

@@ -33,7 +33,7 @@ final class PeerClock {
         }
     }
 
-    /** Appends the expiry to a question message of {@code length} bytes, and returns the new length. Release 0.3.0 reports no time. */
+    /** Appends the expiry to a question message of {@code length} bytes, and returns the new length. Appends none before the first reply. */
     int appendExpiry(byte[] content, int length, int nowMillis) {
         Sample current = sample;
         if (current == null) {

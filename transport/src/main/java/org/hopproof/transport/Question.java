@@ -21,7 +21,7 @@ public final class Question {
     /** The length of every encoded question, without its id. */
     public static final int LENGTH = LINK_TOKENS_OFFSET + LINK_TOKEN_COUNT * Long.BYTES;
 
-    /** The slot of the last link token, which version 0.2.0 ignores once a 0 has ended the list. */
+    /** The root prefix shares the slot of the last link token, which keeps a question short. */
     private static final int ROOT_PREFIX_OFFSET = LENGTH - Long.BYTES;
 
     private static final int REQUIRES_TOKEN = 1;

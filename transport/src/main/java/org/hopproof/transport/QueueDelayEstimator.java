@@ -28,10 +28,10 @@ final class QueueDelayEstimator {
             timelyMillis = nowMillis;
             return;
         }
-        boolean isOtherHostTimely = timelyHostIndex >= 0
+        boolean isOtherHostWithinDeadline = timelyHostIndex >= 0
                 && timelyHostIndex != hostIndex
                 && Integer.compareUnsigned(nowMillis - timelyMillis, Timing.TICK_MILLIS) < 0;
-        if (hostIndex != raisingHostIndex || !isOtherHostTimely) {
+        if (hostIndex != raisingHostIndex || !isOtherHostWithinDeadline) {
             millis += step;
             raisingHostIndex = hostIndex;
         }

@@ -432,11 +432,6 @@ final class RelayLinks {
         }
 
         @Override
-        protected int getFeatures() {
-            return Frames.FEATURE_BUNDLES;
-        }
-
-        @Override
         protected void handleBundleFrame(ByteBuf frame) throws IOException {
             listener.onBundleFrame(this, frame);
         }

@@ -17,7 +17,7 @@ import java.util.function.IntPredicate;
 import org.hopproof.core.verdict.Reason;
 import org.hopproof.log.directory.Directory;
 import org.hopproof.relay.link.Frames;
-import org.hopproof.transport.DetourSearch.Route;
+import org.hopproof.transport.AlternateRouteSearch.Route;
 import org.hopproof.transport.Peer.Health;
 import org.jspecify.annotations.Nullable;
 
@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  * retransmission timer, which restarts whenever its oldest question is answered: a host that is merely behind causes no
  * repeats. When the timer expires, a message bounces or a link closes, the questions concerned go out again on a route
  * that shares no relay with the first. If the host is silent they go to the prover's standby as well, and the first
- * reply wins. A DetourSearch then also probes the remaining routes. If the replies are only late, a RouteComparison
+ * reply wins. A AlternateRouteSearch then also probes the remaining routes. If the replies are only late, a RouteComparison
  * probes all of them.
  */
 /** The {@link QuestionSender} of one event loop. Confined to it. */
@@ -35,7 +35,7 @@ final class RelayedSender implements QuestionSender {
     /** The most unanswered questions of an event loop to one host. */
     static final int WINDOW_SIZE = 8_192;
 
-    /** The same for all hosts together whose {@link Lateness} is persistent. It is the least admission window. */
+    /** The same for all hosts together whose {@link LateReplyDetector} is persistent. It is the least admission window. */
     static final int LATE_WINDOW_SIZE = 256;
 
     /** A longer delay exceeds every deadline, and the estimate would only take longer to return from it. */
@@ -97,7 +97,7 @@ final class RelayedSender implements QuestionSender {
 
     /** A host below its equal share may exceed {@link #LATE_WINDOW_SIZE}, until the attempts of the others have ended. */
     private boolean isAtLateLimit(Destination destination) {
-        if (lateAttemptCount < LATE_WINDOW_SIZE || !destination.lateness.isPersistent(loop.getPassMillis())) {
+        if (lateAttemptCount < LATE_WINDOW_SIZE || !destination.lateReplyDetector.isPersistent(loop.getPassMillis())) {
             return false;
         }
         int hostCount = Math.max(1, lateHostCount + (destination.isActive ? 0 : 1));
@@ -187,7 +187,7 @@ final class RelayedSender implements QuestionSender {
 
     private void beginAttempt(Destination destination, int handle) {
         pending.beginAttempt(handle, chosenSlot);
-        if (destination.lateness.isPersistent(loop.getPassMillis())) {
+        if (destination.lateReplyDetector.isPersistent(loop.getPassMillis())) {
             lateAttemptCount++;
             lateHostCount += destination.isActive ? 0 : 1;
         }
@@ -233,8 +233,8 @@ final class RelayedSender implements QuestionSender {
                 if (probedRelay >= 0) {
                     sendContent(destination, session, link, probedRelay, 0);
                 }
-                probeDetours(destination, session);
-                if (destination.isDetourCheckDue(loop.getPassMillis())) {
+                probeAlternateRoutes(destination, session);
+                if (destination.isAlternateRouteCheckDue(loop.getPassMillis())) {
                     compareRoutes(destination, true, loop.getPassMillis());
                 }
             }
@@ -243,8 +243,8 @@ final class RelayedSender implements QuestionSender {
     }
 
     /** Sends an empty message on each route that has carried neither the overdue questions nor their repetition. */
-    private void probeDetours(Destination destination, Session session) {
-        DetourSearch search = destination.detourSearch;
+    private void probeAlternateRoutes(Destination destination, Session session) {
+        AlternateRouteSearch search = destination.alternateRouteSearch;
         if (search == null || !search.probedRoutes.isEmpty()) {
             return;
         }
@@ -263,13 +263,13 @@ final class RelayedSender implements QuestionSender {
         }
     }
 
-    /** Follows a late reply, or checks the detour. A host that has no further question gets no probes. */
-    private void compareRoutes(Destination destination, boolean isDetourCheck, int nowMillis) {
+    /** Follows a late reply, or checks the alternate route. A host that has no further question gets no probes. */
+    private void compareRoutes(Destination destination, boolean isAlternateRouteCheck, int nowMillis) {
         Session session = destination.peer.findOutbound();
         if (session == null || hasStartedComparison || destination.attempts.getSize() == 0) {
             return;
         }
-        RouteComparison comparison = destination.startComparison(loop.links, isDetourCheck, nowMillis);
+        RouteComparison comparison = destination.startComparison(loop.links, isAlternateRouteCheck, nowMillis);
         if (comparison == null) {
             return;
         }
@@ -384,7 +384,7 @@ final class RelayedSender implements QuestionSender {
         peer.recordReply(content[Messages.IS_WARMING_UP] != 0);
         destination.recordReply();
         boolean isEmpty = length < Messages.REPLY_HEADER_LENGTH + replyLength;
-        if (isEmpty || destination.detourSearch != null) {
+        if (isEmpty || destination.alternateRouteSearch != null) {
             destination.recordReplyRoute(
                     new Route(header.getInt(Frames.TARGET_RELAY), header.getInt(Frames.SOURCE_RELAY)),
                     isEmpty,
@@ -413,7 +413,7 @@ final class RelayedSender implements QuestionSender {
                 receiveReply(destination, id, handle, content, offset, replyLength);
             }
         }
-        if (delayMillis >= Lateness.LATE_DELAY_MILLIS) {
+        if (delayMillis >= LateReplyDetector.LATE_DELAY_MILLIS) {
             compareRoutes(destination, false, nowMillis);
         }
         return count;
@@ -468,8 +468,8 @@ final class RelayedSender implements QuestionSender {
 
     void addDelaySample(Destination destination, int delayMillis, int nowMillis) {
         queueDelay.addSample(destination.hostIndex, delayMillis, nowMillis);
-        destination.lateness.addSample(delayMillis, nowMillis);
-        if (!destination.lateness.isPersistent(nowMillis)) {
+        destination.lateReplyDetector.addSample(delayMillis, nowMillis);
+        if (!destination.lateReplyDetector.isPersistent(nowMillis)) {
             admissionDelay.addSample(
                     destination.hostIndex, Math.min(delayMillis, MAX_ADMISSION_DELAY_MILLIS), nowMillis);
         }
@@ -575,7 +575,7 @@ final class RelayedSender implements QuestionSender {
         lateAttemptCount = 0;
         lateHostCount = 0;
         for (int index = 0; index < active.size(); index++) {
-            boolean isLate = active.get(index).lateness.isPersistent(nowMillis);
+            boolean isLate = active.get(index).lateReplyDetector.isPersistent(nowMillis);
             lateAttemptCount += isLate ? active.get(index).attempts.getSize() : 0;
             lateHostCount += isLate ? 1 : 0;
         }
@@ -593,7 +593,7 @@ final class RelayedSender implements QuestionSender {
             failAttempt(destination, attempts.getOldestId(), Reason.TIMEOUT);
         }
         if (attempts.getSize() == 0) {
-            destination.detourSearch = null;
+            destination.alternateRouteSearch = null;
             destination.comparison = null;
             return;
         }
@@ -606,7 +606,7 @@ final class RelayedSender implements QuestionSender {
         destination.silenceMillis += destination.isReplyDue ? elapsedMillis : 0;
         int roundTripMillis = destination.peer.getRoundTripMillis();
         // The delay of late hosts must not postpone the retries and the failover of the others.
-        QueueDelayEstimator delay = destination.lateness.isPersistent(nowMillis) ? queueDelay : admissionDelay;
+        QueueDelayEstimator delay = destination.lateReplyDetector.isPersistent(nowMillis) ? queueDelay : admissionDelay;
         int expectedMillis =
                 roundTripMillis + roundTripMillis / 4 + Math.max(loop.links.getBatchingMillis(), 2 * delay.getMillis());
         int retryMillis = RETRY_MILLIS + expectedMillis;
@@ -650,8 +650,8 @@ final class RelayedSender implements QuestionSender {
             for (int relayIndex : destination.peer.route.relayIndexes()) {
                 loop.links.compareRoutes(relayIndex, nowMillis);
             }
-            if (isSilent && destination.detourSearch == null) {
-                destination.detourSearch = new DetourSearch(new Route(localRelay, remoteRelay));
+            if (isSilent && destination.alternateRouteSearch == null) {
+                destination.alternateRouteSearch = new AlternateRouteSearch(new Route(localRelay, remoteRelay));
             }
         }
         if (isSilent) {

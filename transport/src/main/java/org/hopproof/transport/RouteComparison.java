@@ -3,12 +3,12 @@ package org.hopproof.transport;
 import java.util.ArrayList;
 import java.util.List;
 import org.hopproof.relay.link.Timing;
-import org.hopproof.transport.DetourSearch.Route;
+import org.hopproof.transport.AlternateRouteSearch.Route;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Distinguishes a slow route from a busy host, whose replies are late on every route. The routes get an empty message at the
- * same time, that of the questions included. A {@link DetourSearch} cannot do this, since any late reply ends it. Confined to
+ * same time, that of the questions included. A {@link AlternateRouteSearch} cannot do this, since any late reply ends it. Confined to
  * one event loop.
  */
 final class RouteComparison {
@@ -46,7 +46,7 @@ final class RouteComparison {
      * retry has moved the questions to a route without a probe, their initial route decides.
      */
     @Nullable
-    Route findDetour(Route currentRoute) {
+    Route findAlternateRoute(Route currentRoute) {
         boolean isSlow = probedRoutes.contains(currentRoute)
                 || (!answeredRoutes.contains(currentRoute) && probedRoutes.contains(initialRoute));
         return isSlow ? answeredRoutes.get(0) : null;

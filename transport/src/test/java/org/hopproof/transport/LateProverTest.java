@@ -164,10 +164,10 @@ class LateProverTest {
             Directory directory = querier.endpoint.peers.getDirectory();
             List<Integer> acceptedCounts = new ArrayList<>();
             for (TestHost host : lateHosts) {
-                Lateness lateness =
-                        sender.getDestination(querier.endpoint.peers.findPeer(host.getHostIndex())).lateness;
-                lateness.addSample(DELAY_MILLIS, loop.getPassMillis() - 1_000);
-                lateness.addSample(DELAY_MILLIS, loop.getPassMillis());
+                LateReplyDetector lateReplyDetector =
+                        sender.getDestination(querier.endpoint.peers.findPeer(host.getHostIndex())).lateReplyDetector;
+                lateReplyDetector.addSample(DELAY_MILLIS, loop.getPassMillis() - 1_000);
+                lateReplyDetector.addSample(DELAY_MILLIS, loop.getPassMillis());
                 int acceptedCount = 0;
                 for (int tag = 0; tag < OFFERED_COUNT; tag++) {
                     Reason reason = sender.sendQuestion(directory, directory.findIndex(host.asn), new Question(), tag);
@@ -181,18 +181,18 @@ class LateProverTest {
     }
 
     @Test
-    void latenessNeedsASecondOfMostlyLateRepliesAndEndsWithoutThem() {
-        Lateness lateness = new Lateness();
+    void hostIsLateAfterASecondOfMostlyLateRepliesAndRecoversWithoutThem() {
+        LateReplyDetector lateReplyDetector = new LateReplyDetector();
         for (int millis = 0; millis <= 1_000; millis++) {
-            assertThat(lateness.isPersistent(millis)).isFalse();
-            lateness.addSample(millis % 10 == 5 ? 0 : DELAY_MILLIS, millis);
+            assertThat(lateReplyDetector.isPersistent(millis)).isFalse();
+            lateReplyDetector.addSample(millis % 10 == 5 ? 0 : DELAY_MILLIS, millis);
         }
 
-        assertThat(lateness.isPersistent(1_000)).isTrue();
-        assertThat(lateness.isPersistent(2_001)).isFalse();
+        assertThat(lateReplyDetector.isPersistent(1_000)).isTrue();
+        assertThat(lateReplyDetector.isPersistent(2_001)).isFalse();
         for (int millis = 1_001; millis <= 1_016; millis++) {
-            lateness.addSample(0, millis);
+            lateReplyDetector.addSample(0, millis);
         }
-        assertThat(lateness.isPersistent(1_016)).isFalse();
+        assertThat(lateReplyDetector.isPersistent(1_016)).isFalse();
     }
 }

@@ -28,7 +28,7 @@ class QuestionTest {
                         .mapToLong(index -> ByteBuffer.wrap(bytes).getLong(29 + 8 * index))
                         .takeWhile(token -> token != 0)
                         .toArray())
-                .as("the tokens that version 0.2.0 reads")
+                .as("the encoded tokens")
                 .isEqualTo(Arrays.copyOf(question.linkTokens, tokenCount));
     }
 }

@@ -25,7 +25,7 @@ import org.hopproof.net.Polling;
 import org.hopproof.relay.link.Frames;
 import org.hopproof.relay.link.RoundTripEstimator;
 import org.hopproof.relay.link.Timing;
-import org.hopproof.transport.DetourSearch.Route;
+import org.hopproof.transport.AlternateRouteSearch.Route;
 import org.hopproof.transport.TransportFixture.TestHost;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -36,7 +36,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class SlowRelayTest {
     private static final int PROVER = 2;
     private static final int DELAY_MILLIS = 240;
-    private static final int DETOUR_DELAY_MILLIS = 900;
+    private static final int ALTERNATE_ROUTE_DELAY_MILLIS = 900;
 
     /** The parameters are the index of each host's slow relay, or -1. */
     @ParameterizedTest
@@ -79,7 +79,7 @@ class SlowRelayTest {
     /** The link to {@code slowRelay} is slow, but the route from the other relay to {@code proverRelay} is slower. */
     @ParameterizedTest
     @CsvSource({"0, 0", "1, 1", "0, 2", "1, 2"})
-    void slowLinkIsPreferredToASlowerDetour(int slowRelay, int proverRelay) throws Exception {
+    void slowLinkIsPreferredToASlowerAlternateRoute(int slowRelay, int proverRelay) throws Exception {
         ScheduledExecutorService delayer = Executors.newSingleThreadScheduledExecutor();
         try (TransportFixture fixture = new TransportFixture(3)) {
             TestHost querier = fixture.startHost(1, 0, 1);
@@ -91,7 +91,7 @@ class SlowRelayTest {
                 if (relay != slowRelay && !isFromProverRelay) {
                     return List.of(frame);
                 }
-                int delayMillis = relay == slowRelay ? DELAY_MILLIS : DETOUR_DELAY_MILLIS;
+                int delayMillis = relay == slowRelay ? DELAY_MILLIS : ALTERNATE_ROUTE_DELAY_MILLIS;
                 delayer.schedule(() -> querier.injectFrames(relay, List.of(frame)), delayMillis, TimeUnit.MILLISECONDS);
                 return List.of();
             };
@@ -109,7 +109,7 @@ class SlowRelayTest {
                 int roundTripMillis = peer.getRoundTripMillis();
                 return localRelay.join() == slowRelay
                         && roundTripMillis >= DELAY_MILLIS
-                        && roundTripMillis < DETOUR_DELAY_MILLIS;
+                        && roundTripMillis < ALTERNATE_ROUTE_DELAY_MILLIS;
             });
             querier.filter = (relay, frame) -> List.of(frame);
             delayer.shutdown();
@@ -330,7 +330,8 @@ class SlowRelayTest {
     /** A busy host delays the probes of all routes equally. */
     @ParameterizedTest
     @CsvSource({"0, false", "30, false", "35, true"})
-    void comparisonFindsADetourOnlyIfTheQuestionsRouteLagsByARetry(int lagMillis, boolean isDetourExpected) {
+    void comparisonFindsAnAlternateRouteOnlyIfTheQuestionsRouteLagsByARetry(
+            int lagMillis, boolean isAlternateRouteExpected) {
         Route currentRoute = new Route(0, 2);
         Route otherRoute = new Route(1, 2);
         RouteComparison comparison = new RouteComparison(currentRoute);
@@ -347,15 +348,16 @@ class SlowRelayTest {
             elapsedMillis += Timing.TIMER_MILLIS;
         } while (!comparison.advanceTime(Timing.TIMER_MILLIS));
 
-        assertThat(comparison.findDetour(currentRoute)).isEqualTo(isDetourExpected ? otherRoute : null);
-        assertThat(comparison.findDetour(new Route(1, 3))).isEqualTo(isDetourExpected ? otherRoute : null);
-        assertThat(comparison.findDetour(otherRoute)).isNull();
+        assertThat(comparison.findAlternateRoute(currentRoute)).isEqualTo(isAlternateRouteExpected ? otherRoute : null);
+        assertThat(comparison.findAlternateRoute(new Route(1, 3)))
+                .isEqualTo(isAlternateRouteExpected ? otherRoute : null);
+        assertThat(comparison.findAlternateRoute(otherRoute)).isNull();
     }
 
     /** The test sets the time, and the order in which the probes are answered. */
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
-    void comparedDetourEndsOnceAnotherRouteIsFaster(boolean isDelayOver) throws Exception {
+    void comparedAlternateRouteEndsOnceAnotherRouteIsFaster(boolean isDelayOver) throws Exception {
         try (TransportFixture fixture = new TransportFixture(3)) {
             TestHost querier = fixture.startHost(1, 0, 1);
             Peer peer =
@@ -367,25 +369,30 @@ class SlowRelayTest {
             List<Boolean> results = callWithLinks(querier, links -> {
                 destination.chooseRoute(links, 0);
                 Route initialRoute = new Route(destination.localRelay, 2);
-                Route detourRoute = new Route(1 - destination.localRelay, 2);
-                finishComparison(destination, links, detourRoute, 0);
-                boolean isDetourUsed = destination.localRelay == detourRoute.localRelay();
-                finishComparison(destination, links, isDelayOver ? initialRoute : detourRoute, 1_001);
+                Route alternateRoute = new Route(1 - destination.localRelay, 2);
+                finishComparison(destination, links, alternateRoute, 0);
+                boolean isAlternateRouteUsed = destination.localRelay == alternateRoute.localRelay();
+                finishComparison(destination, links, isDelayOver ? initialRoute : alternateRoute, 1_001);
                 return List.of(
-                        isDetourUsed,
+                        isAlternateRouteUsed,
                         destination.localRelay == initialRoute.localRelay(),
-                        destination.isDetourCheckDue(1_500),
-                        destination.isDetourCheckDue(2_002));
+                        destination.isAlternateRouteCheckDue(1_500),
+                        destination.isAlternateRouteCheckDue(2_002));
             });
 
             assertThat(results).containsExactly(true, isDelayOver, false, !isDelayOver);
         }
     }
 
-    /** The parameters list the routes that answer a check within one retry: the initial one, the detour or another. */
+    /** The parameters list the routes that answer a check within one retry: the initial one, the alternate route or another. */
     @ParameterizedTest
-    @CsvSource({"initial detour, true", "detour initial, true", "detour other, false", "other detour, false"})
-    void comparedDetourEndsOnceItNoLongerLeadsTheEstimatedRoute(String replyOrder, boolean isEndExpected)
+    @CsvSource({
+        "initial alternate route, true",
+        "alternate route initial, true",
+        "alternate route other, false",
+        "other alternate route, false"
+    })
+    void comparedAlternateRouteEndsOnceItNoLongerLeadsTheEstimatedRoute(String replyOrder, boolean isEndExpected)
             throws Exception {
         try (TransportFixture fixture = new TransportFixture(4)) {
             TestHost querier = fixture.startHost(1, 0, 1);
@@ -398,19 +405,20 @@ class SlowRelayTest {
             boolean hasEnded = callWithLinks(querier, links -> {
                 destination.chooseRoute(links, 0);
                 Route initialRoute = new Route(destination.localRelay, destination.remoteRelay);
-                Route detourRoute = new Route(1 - destination.localRelay, destination.remoteRelay);
+                Route alternateRoute = new Route(1 - destination.localRelay, destination.remoteRelay);
                 Route otherRoute = new Route(1 - destination.localRelay, destination.remoteRelay ^ 1);
-                finishComparison(destination, links, detourRoute, 0);
+                finishComparison(destination, links, alternateRoute, 0);
                 destination.startComparison(links, true, 1_001);
                 assertThat(new Route(destination.localRelay, destination.remoteRelay))
-                        .isEqualTo(detourRoute);
-                Map<String, Route> routes = Map.of("initial", initialRoute, "detour", detourRoute, "other", otherRoute);
+                        .isEqualTo(alternateRoute);
+                Map<String, Route> routes =
+                        Map.of("initial", initialRoute, "alternateRoute", alternateRoute, "other", otherRoute);
                 for (String name : replyOrder.split(" ", -1)) {
                     destination.recordReplyRoute(routes.getOrDefault(name, otherRoute), true, 1_001);
                 }
                 destination.advanceSearch(Timing.RETRY_MILLIS + 1, 1_001);
                 destination.chooseRoute(links, 1_001);
-                return !detourRoute.hasRelays(destination.localRelay, destination.remoteRelay);
+                return !alternateRoute.hasRelays(destination.localRelay, destination.remoteRelay);
             });
 
             assertThat(hasEnded).isEqualTo(isEndExpected);
@@ -420,15 +428,15 @@ class SlowRelayTest {
     /** Any exception becomes a failed assertion, which is all that {@link KnownIssue} excuses. */
     @Test
     @KnownIssue
-    void recurringDetourOutlastsTheIntervalBetweenDelays() {
-        assertThatCode(() -> assertThat(isDetourKeptAfterDelays(4))
-                        .as("the detour is kept")
+    void recurringAlternateRouteOutlastsTheIntervalBetweenDelays() {
+        assertThatCode(() -> assertThat(isAlternateRouteKeptAfterDelays(4))
+                        .as("the alternate route is kept")
                         .isTrue())
                 .doesNotThrowAnyException();
     }
 
-    /** The initial route loses a comparison every 2.5 s, and ties with the detour at the check a second later. */
-    private static boolean isDetourKeptAfterDelays(int delayCount) throws Exception {
+    /** The initial route loses a comparison every 2.5 s, and ties with the alternate route at the check a second later. */
+    private static boolean isAlternateRouteKeptAfterDelays(int delayCount) throws Exception {
         try (TransportFixture fixture = new TransportFixture(4)) {
             TestHost querier = fixture.startHost(1, 0, 1);
             Peer peer = querier.endpoint.peers.findPeer(
@@ -440,19 +448,19 @@ class SlowRelayTest {
             return callWithLinks(querier, links -> {
                 destination.chooseRoute(links, 0);
                 Route initialRoute = new Route(destination.localRelay, destination.remoteRelay);
-                Route detourRoute = new Route(1 - destination.localRelay, destination.remoteRelay);
+                Route alternateRoute = new Route(1 - destination.localRelay, destination.remoteRelay);
                 for (int delay = 0; delay < delayCount; delay++) {
-                    finishComparison(destination, links, detourRoute, delay * 2_500);
+                    finishComparison(destination, links, alternateRoute, delay * 2_500);
                     assertThat(new Route(destination.localRelay, destination.remoteRelay))
-                            .isEqualTo(detourRoute);
+                            .isEqualTo(alternateRoute);
                     int checkMillis = delay * 2_500 + 1_001;
                     destination.startComparison(links, true, checkMillis);
                     destination.recordReplyRoute(initialRoute, true, checkMillis);
-                    destination.recordReplyRoute(detourRoute, true, checkMillis);
+                    destination.recordReplyRoute(alternateRoute, true, checkMillis);
                     destination.advanceSearch(Timing.RETRY_MILLIS + 1, checkMillis);
                     destination.chooseRoute(links, checkMillis);
                 }
-                return detourRoute.hasRelays(destination.localRelay, destination.remoteRelay);
+                return alternateRoute.hasRelays(destination.localRelay, destination.remoteRelay);
             });
         }
     }
@@ -464,7 +472,7 @@ class SlowRelayTest {
     }
 
     private static void finishComparison(Destination destination, RelayLinks links, Route fastestRoute, int nowMillis) {
-        destination.startComparison(links, destination.isDetourCheckDue(nowMillis), nowMillis);
+        destination.startComparison(links, destination.isAlternateRouteCheckDue(nowMillis), nowMillis);
         destination.recordReplyRoute(fastestRoute, true, nowMillis);
         destination.advanceSearch(Timing.RETRY_MILLIS + 1, nowMillis);
         destination.chooseRoute(links, nowMillis);

@@ -70,9 +70,6 @@ final class SimulatedProver {
     Behavior behavior = Behavior.ANSWERS;
     int roundTripMillis = 2;
 
-    /** Acts as release 0.2.0: its own leaf has no claim, and a question about itself passes the budget. */
-    boolean isPreviousRelease;
-
     boolean hasOpenPeerings;
 
     /** Changes its peer claims, as a pair secret from a peer's replaced key does. */
@@ -104,8 +101,7 @@ final class SimulatedProver {
                 .putInt(epoch)
                 .array();
         this.policy = policy;
-        boolean hasClaim =
-                !isPreviousRelease && IntStream.of(policy.providers()).allMatch(asn -> directory.findIndex(asn) >= 0);
+        boolean hasClaim = IntStream.of(policy.providers()).allMatch(asn -> directory.findIndex(asn) >= 0);
         int[] flaggedAsns = IntStream.concat(
                         IntStream.of(policy.providers()), hasClaim ? IntStream.of(policy.asn()) : IntStream.empty())
                 .toArray();
@@ -130,7 +126,7 @@ final class SimulatedProver {
 
     /** Returns whether the budget plays no part in {@code question}. */
     boolean isFree(Question question) {
-        return hasValidToken(question) || (question.subject == question.prover && !isPreviousRelease);
+        return hasValidToken(question) || question.subject == question.prover;
     }
 
     /** Returns the current commitment as the network's own verifier reads it, if it has {@code epoch}. */

@@ -66,26 +66,6 @@ class SubjectWithoutLeafTest extends SimulationTestBase {
     }
 
     @Test
-    void previousReleaseProvesNothingAndIsNeverCharged() {
-        federation.provers.get(STUB).isPreviousRelease = true;
-        federation.commitPolicy(new Policy(STUB, listAsns(EAST), NONE, NONE));
-        federation.admitMember(NEW_MEMBER);
-        federation.commitPolicy(new Policy(NEW_MEMBER, listAsns(WEST), NONE, NONE));
-
-        router.announceRoute(1, createPath(WEST, NEW_MEMBER, STUB));
-        federation.advanceTime(20_000);
-
-        assertThat(router.results.get(1L).reason).isEqualTo(Reason.NO_COMMITMENT);
-        assertThat(router.results.get(1L).leakProven).isFalse();
-        assertThat(listQuestions(STUB)).singleElement().matches(question -> question.requiresToken);
-        assertThat(verifier.listBlockedHops()).isEmpty();
-
-        federation.commitPolicy(new Policy(STUB, listAsns(NEW_MEMBER), NONE, NONE));
-        federation.advanceTime(500);
-        assertThat(router.results.get(1L).verdict).isEqualTo(Verdict.VALID);
-    }
-
-    @Test
     void evidenceIsTheOwnLeafOfTheProverAndOfTheVerifier() {
         Router member = new Router(federation.createVerifier(EAST).createClient("member"), 0);
 

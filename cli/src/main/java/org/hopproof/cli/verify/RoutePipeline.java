@@ -45,7 +45,7 @@ final class RoutePipeline implements AutoCloseable {
     }
 
     private final VerifyClient client;
-    private final SilentHosts silentHosts;
+    private final HostCircuitBreakers circuitBreakers;
     private final boolean withEvidence;
     private final Formatter formatter;
     private final Sink sink;
@@ -62,7 +62,7 @@ final class RoutePipeline implements AutoCloseable {
     RoutePipeline(VerifyClient client, boolean withEvidence, Formatter formatter, Sink sink) {
         this.formatter = formatter;
         this.client = client;
-        silentHosts = new SilentHosts(client::openSession);
+        circuitBreakers = new HostCircuitBreakers(client::openSession);
         this.withEvidence = withEvidence;
         this.sink = sink;
     }
@@ -108,7 +108,8 @@ final class RoutePipeline implements AutoCloseable {
     private CompletableFuture<Void> verifyRoutes(List<Route> candidates, int attempt) {
         List<Route> routes = new ArrayList<>();
         for (Route route : candidates) {
-            route.result = silentHosts.findRefusal(requireNonNull(route.request).profile());
+            route.result =
+                    circuitBreakers.findRefusal(requireNonNull(route.request).profile());
             if (route.result == null) {
                 routes.add(route);
             }
@@ -122,7 +123,7 @@ final class RoutePipeline implements AutoCloseable {
             for (int index = 0; index < routes.size(); index++) {
                 Result result = results.get(index);
                 routes.get(index).result = result;
-                silentHosts.recordResult(requests.get(index).profile(), result, sentNanos, nowNanos);
+                circuitBreakers.recordResult(requests.get(index).profile(), result, sentNanos, nowNanos);
                 if ((result.reason == Reason.OVERLOADED || result.reason == Reason.TIMEOUT)
                         && attempt < MAX_ATTEMPT_COUNT) {
                     missed.add(routes.get(index));

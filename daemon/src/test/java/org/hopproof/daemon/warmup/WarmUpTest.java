@@ -90,7 +90,7 @@ class WarmUpTest {
         config.warmUpSeconds = 8;
         try (NodeDaemon daemon = NodeDaemon.start(config, Identity.generate(), log, Environment.SYSTEM)) {
             daemon.whenReady().join();
-            assertThat(daemon.warmUp.start()).isDone();
+            assertThat(daemon.getWarmUp().start()).isDone();
             assertThat(daemon.getHost().getStatistics().receivedQuestions()).isZero();
             assertThat(log.getDirectory().getSize()).isEqualTo(1);
             assertThat(log.getDirectory().getHostCount()).isEqualTo(1);

@@ -49,9 +49,8 @@ record EnforcementHealth(List<RouterEnforcement> routers) {
                         + " outlast its leak; run 'no bgp suppress-fib-pending', and reset the node's session");
             }
         }
-        unconfirmedPartners.forEach(partner -> warnings.add("the host at "
-                + partner.getHost().address() + " has not confirmed the enforcement settings"
-                + (partner.isUp() ? "; it needs version 0.3.0 or later" : "")));
+        unconfirmedPartners.forEach(partner -> warnings.add(
+                "the host at " + partner.getHost().address() + " has not confirmed the enforcement settings"));
         return warnings;
     }
 

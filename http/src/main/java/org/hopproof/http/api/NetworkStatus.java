@@ -17,7 +17,6 @@ import org.jspecify.annotations.Nullable;
  * @param blockedHops the refused questions whose answers could prove that a watched route leaks
  * @param hosts the network's hosts; empty if it has no standby
  * @param replicated whether every standby has confirmed the last acknowledged change
- * @param sealing null in the reply of a node of version 0.2.0
  */
 public record NetworkStatus(
         long asn,
@@ -33,7 +32,7 @@ public record NetworkStatus(
         List<BlockedHop> blockedHops,
         List<NetworkHost> hosts,
         boolean replicated,
-        @Nullable SealingStatus sealing,
+        SealingStatus sealing,
         List<Router> routers) {
     /** The budget of {@code asn} refuses its answer about {@code subject}. */
     public record BlockedHop(long asn, long subject) {}

@@ -228,7 +228,7 @@ paths:
       summary: Commits an epoch with sealed answers (operator)
       description: >-
         Read the tokens again afterwards, and load their second halves into the routers. Responds with status 503 and
-        changes nothing while another host of the network runs 0.2.0 or has not reported its version.
+        changes nothing while another host of the network has not reported its version.
       responses:
         "200": {$ref: "#/components/responses/Epoch"}
         default: {$ref: "#/components/responses/Error"}
@@ -246,7 +246,7 @@ paths:
     post:
       operationId: resetProviderClaim
       summary: Commits an epoch that excludes providers outside the directory (operator)
-      description: Responds with status 503 and changes nothing while another host of the network runs 0.2.0 or has not reported its version.
+      description: Responds with status 503 and changes nothing while another host of the network has not reported its version.
       responses:
         "200": {$ref: "#/components/responses/Epoch"}
         default: {$ref: "#/components/responses/Error"}

@@ -16,7 +16,6 @@ import java.util.Optional;
 import java.util.function.UnaryOperator;
 import org.hopproof.net.DurableFiles;
 import org.hopproof.net.Json;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The files through which a lab's launcher, its commands and its processes coordinate. They describe running
@@ -30,7 +29,7 @@ record LabFiles(Path directory) {
      * @param committedCount the networks that a host's mirror shows as committed
      * @param bundleCount the networks whose current bundle a relay holds
      * @param fillMillis the time from the end of a relay's warm-up to the last change of {@code bundleCount}
-     * @param counters as of the moment at which it applied {@code faultGeneration}; null from version 0.2.0
+     * @param counters as of the moment at which it applied {@code faultGeneration}
      */
     record Report(
             ProcessId process,
@@ -42,7 +41,7 @@ record LabFiles(Path directory) {
             int bundleCount,
             long fillMillis,
             long faultGeneration,
-            @Nullable Map<Counter, Long> counters) {}
+            Map<Counter, Long> counters) {}
 
     /** File locks belong to the whole JVM, so its threads take turns here first. */
     private static final Object FAULTS_MONITOR = new Object();

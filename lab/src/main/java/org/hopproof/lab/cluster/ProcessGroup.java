@@ -227,7 +227,7 @@ final class ProcessGroup {
                     FAULT_TIMEOUT,
                     () -> control.checkPausedByLab() || checkFaultsApplied(control, generation));
             Report report = control.findReport().orElse(null);
-            if (report != null && report.counters() != null && !control.checkPausedByLab()) {
+            if (report != null && !control.checkPausedByLab()) {
                 counters.put(report.process().pid(), report.counters());
             }
         }

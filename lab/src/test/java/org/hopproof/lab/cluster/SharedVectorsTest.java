@@ -59,7 +59,8 @@ class SharedVectorsTest {
         try (Lab lab = Lab.createTemporary(new Topology(members, nonMembers), options);
                 VerifyClient client = new VerifyClient()) {
             for (Case vector : cases) {
-                Result result = Polling.waitForValue(vector.name, TIMEOUT, () -> findTimelyResult(client, lab, vector));
+                Result result =
+                        Polling.waitForValue(vector.name, TIMEOUT, () -> findResultWithinDeadline(client, lab, vector));
                 softly.assertThat(Labels.format(result.rampCheck))
                         .as("%s, with reason %s", vector.name, result.reason)
                         .isEqualTo(vector.expectedRampCheck);
@@ -69,7 +70,8 @@ class SharedVectorsTest {
     }
 
     /** At the deadline, an unknown can have the reason of a non-member's hop although an answer was late. */
-    private static Optional<Result> findTimelyResult(VerifyClient client, Lab lab, Case vector) throws IOException {
+    private static Optional<Result> findResultWithinDeadline(VerifyClient client, Lab lab, Case vector)
+            throws IOException {
         var profile = lab.getRouterProfile(vector.verifier);
         long startNanos = System.nanoTime();
         Result result = client.verify(profile, vector.update, false).join();

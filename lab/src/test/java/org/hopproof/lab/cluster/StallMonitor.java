@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Runs in a host or a relay, and writes the {@link StallLog} of that process. A stall is time that the machine withheld:
- * an event loop's wait for a CPU, or the lateness of the monitor's own thread (which covers SIGSTOP) less the time
+ * an event loop's wait for a CPU, or the lateReplyDetector of the monitor's own thread (which covers SIGSTOP) less the time
  * by which a garbage collection exceeds its target. An event loop that computes, sleeps, or blocks on I/O or a lock is
  * not stalled.
  */

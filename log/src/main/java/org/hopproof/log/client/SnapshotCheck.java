@@ -13,7 +13,6 @@ import org.hopproof.log.wire.Method;
 import org.hopproof.net.Binary;
 import org.hopproof.net.HostRecord;
 import org.hopproof.net.rpc.RpcClient;
-import org.hopproof.net.rpc.RpcException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,7 +28,7 @@ final class SnapshotCheck {
     private int snapshotCount;
     private StateHasher hasher = new StateHasher();
 
-    /** Whether the last check has ended and lacks the digest of a replica that has one. Version 0.2.0 has none. */
+    /** Whether the last check has ended and lacks the digest of a replica. */
     private boolean needsRetry;
 
     /** {@code connector} opens a new connection, whose futures complete on the client's thread. */
@@ -70,7 +69,7 @@ final class SnapshotCheck {
                                 recordResponse(snapshotNumber, Arrays.equals(digest, expectedDigest), result)))
                 .toArray(CompletableFuture[]::new);
         CompletableFuture.allOf(responses).whenComplete((ignored, failure) -> {
-            needsRetry = Arrays.stream(responses).anyMatch(SnapshotCheck::isRetryable);
+            needsRetry = failure != null;
             if (isContradicted) {
                 result.completeExceptionally(new IOException("the snapshot from replica " + source.address()
                         + " differs from the other replicas' state at " + directory.getHead()
@@ -80,12 +79,6 @@ final class SnapshotCheck {
             }
         });
         return result.whenComplete((ignored, failure) -> witnesses.forEach(RpcClient::close));
-    }
-
-    private static boolean isRetryable(CompletableFuture<?> response) {
-        return response.handle((ignored, failure) ->
-                        failure != null && RpcException.from(failure).getCode() != RpcException.Code.MALFORMED)
-                .join();
     }
 
     private void recordResponse(int snapshotNumber, boolean isEqual, CompletableFuture<Void> result) {

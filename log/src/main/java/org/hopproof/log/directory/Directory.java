@@ -27,7 +27,7 @@ public final class Directory {
     public static final int SLOT_COUNT = 3;
 
     static final int MAX_CHANGES_PER_ADMISSION = 1024;
-    private static final int FORMAT_VERSION = 2;
+    private static final int FORMAT_VERSION = 3;
     private static final int ROW_WIDTH = SLOT_COUNT + 1;
 
     final Federation federation;
@@ -312,7 +312,10 @@ public final class Directory {
 
     /** Writes a snapshot. */
     public void writeTo(ByteBuf output) {
-        output.writeByte(FORMAT_VERSION).writeBytes(federation.publicKey()).writeInt(replicaRevision);
+        output.writeByte(FORMAT_VERSION)
+                .writeInt(FeatureLevel.SUPPORTED)
+                .writeBytes(federation.publicKey())
+                .writeInt(replicaRevision);
         Binary.writeList(output, federation.replicas(), HostRecord::writeTo);
         head.writeTo(output);
         hosts.writeTo(output);
@@ -320,7 +323,7 @@ public final class Directory {
         Binary.writeList(output, List.of(networks), NetworkRecord::writeTo);
     }
 
-    /** Reads a snapshot of version 1 or 2. */
+    /** Reads a snapshot of version 1, 2 or 3. */
     public static Directory readFrom(ByteBuf input) {
         return readSnapshot(input, new HostTable());
     }
@@ -336,7 +339,10 @@ public final class Directory {
 
     private static Directory readSnapshot(ByteBuf input, HostTable olderHosts) {
         int version = input.readByte();
-        if (version != 1) {
+        if (version > 2) {
+            FeatureLevel.requireSupported(input.readInt());
+        }
+        if (version != 1 && version != 2) {
             Binary.requireVersion("directory snapshot", version, FORMAT_VERSION);
         }
         byte[] federationKey = Binary.readFixed(input, SigningKey.KEY_LENGTH);

@@ -99,6 +99,7 @@ public sealed interface Operation
             case AddUnshared.TYPE -> new AddUnshared(input.readInt(), input.readInt(), HostRecord.readFrom(input));
             case RemoveUnshared.TYPE ->
                 new RemoveUnshared(input.readInt(), input.readInt(), Binary.readFingerprint(input));
+            case FeatureLevel.OPERATION_TYPE -> throw FeatureLevel.createFailure(input.readInt());
             default -> throw new BadInputException("unknown operation type " + type);
         };
     }

@@ -15,8 +15,8 @@ import org.jspecify.annotations.Nullable;
  * by one entry for each refusal, so after each refusal the leader refuses twice as many of its own next requests
  * locally. A wrong refusal only makes it send entries that the follower has. Confined to the Raft thread.
  *
- * <p>The search passes the leader's snapshot only after the follower itself has refused that index, because a follower
- * of release 0.3.0 does not respond to the offer of a snapshot below its commit index.
+ * <p>The search passes the leader's snapshot only after the follower itself has refused that index, so that a follower
+ * that has the entry is not offered a snapshot.
  */
 final class MatchSearch {
     private static final int MAX_STEP_COUNT = 1 << 20;

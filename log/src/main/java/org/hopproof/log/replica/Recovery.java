@@ -27,7 +27,7 @@ final class Recovery {
     private static final long POLL_INTERVAL_MILLIS = 50;
     private static final int POLLS_PER_REPORT = 100;
 
-    /** The response to a probe. A replica of release 0.1.0 sends no {@code incarnation}, which then reads as 0. */
+    /** The response to a probe. */
     record Answer(Probe probe, long incarnation) {
         void writeTo(ByteBuf output) {
             probe.writeTo(output);
@@ -35,7 +35,7 @@ final class Recovery {
         }
 
         static Answer readFrom(ByteBuf input) {
-            return new Answer(Probe.readFrom(input), input.isReadable() ? input.readLong() : 0);
+            return new Answer(Probe.readFrom(input), input.readLong());
         }
     }
 

@@ -24,7 +24,6 @@ class MatchSearchTest {
                 new Address("127.0.0.1", port), Identity.generate().getFingerprint()));
     }
 
-    /** A follower of release 0.3.0 does not respond to the offer of a snapshot below its commit index. */
     @Test
     void searchEndsWithoutASnapshotOfferIfTheFollowerHasTheSnapshotsEntry() {
         for (long followerIndex = SNAPSHOT_INDEX; followerIndex <= LAST_INDEX; followerIndex++) {

@@ -3,11 +3,16 @@ package org.hopproof.net.rpc;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelException;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.handler.ssl.SslContext;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -15,6 +20,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import org.hopproof.net.Address;
 import org.hopproof.net.HostRecord;
 import org.hopproof.net.Identity;
+import org.hopproof.net.PinnedTls;
 import org.hopproof.net.Polling;
 import org.hopproof.net.Transport;
 import org.junit.jupiter.api.AfterEach;
@@ -119,5 +125,33 @@ class RpcConnectionTest {
 
         sessionClosed.get(90, TimeUnit.SECONDS);
         assertThat(callUntil(client, "value")).isEqualTo("value 7");
+    }
+
+    /** The frames are those of releases up to 0.4.0, whose clients log the text of a denied hello. */
+    @Test
+    void callerOfProtocolVersion1GetsARefusalInThatVersion() throws Exception {
+        HostRecord server = connectClient(Duration.ofHours(1)).getReplica();
+        SslContext tls = PinnedTls.createClientContext(identity, server.fingerprint()::equals);
+        ByteBuf response = Unpooled.buffer();
+        Channel channel = transport
+                .connect(
+                        transport.getNextEventLoop(),
+                        server.address(),
+                        opened -> opened.pipeline()
+                                .addLast(tls.newHandler(opened.alloc()), new SimpleChannelInboundHandler<ByteBuf>() {
+                                    @Override
+                                    protected void channelRead0(ChannelHandlerContext context, ByteBuf input) {
+                                        response.writeBytes(input);
+                                    }
+                                }))
+                .sync()
+                .channel();
+
+        channel.writeAndFlush(
+                Unpooled.buffer().writeInt(0).writeByte(1).writeInt(9).writeByte(0));
+
+        assertThat(channel.closeFuture().await(90, TimeUnit.SECONDS)).isTrue();
+        assertThat(ByteBufUtil.hexDump(response, 4, 6)).isEqualTo("01" + "00000009" + "04");
+        assertThat(response.skipBytes(10).toString(StandardCharsets.UTF_8)).contains("upgrade the caller");
     }
 }

@@ -26,8 +26,7 @@ import org.hopproof.log.directory.SigningKey;
  * The name has the root's hash and not the root, from which the ids and keys derive: a bundle travels ahead of its
  * commitment, and stays closed if that is voided.
  *
- * <p>The highest bit of the epoch marks an expiring bundle. A relay of release 0.3.0 reads such an epoch as negative, and
- * so ignores the header as outdated, without a charge to any quota.
+ * <p>The highest bit of the epoch marks an expiring bundle.
  */
 public final class BundleHeader {
     public static final int LENGTH = 176;

@@ -9,16 +9,12 @@ import io.netty.buffer.Unpooled;
  * of a host's event loops.
  */
 public final class Frames {
-    public static final int VERSION = 2;
+    public static final int VERSION = 3;
 
     /**
-     * Code: the version. Source slot: a host's slot. Target slot: its number of slots, or 0 from a relay. Source host:
-     * the sender's feature bits, which are 0 from release 0.2.0.
+     * Code: the version. Source slot: a host's slot. Target slot: its number of slots, or 0 from a relay.
      */
     public static final int HELLO = 1;
-
-    /** The sender understands the types from {@link #LOOKUPS} on. Without this bit, they would close the link. */
-    public static final int FEATURE_BUNDLES = 1;
 
     /** Source host: a timestamp, which the {@link #PONG} repeats. */
     public static final int PING = 2;

@@ -34,7 +34,6 @@ public abstract class Link extends ChannelInboundHandlerAdapter {
     private final RoundTripEstimator roundTrip = new RoundTripEstimator();
     private boolean isReady;
     private volatile boolean isPeerDraining;
-    private volatile int peerFeatures;
     private int silenceMillis;
     private int receivedFrameCount;
 
@@ -82,17 +81,13 @@ public abstract class Link extends ChannelInboundHandlerAdapter {
     protected abstract void handleMessage(ByteBuf frame) throws IOException;
 
     /**
-     * Handles a frame of a type from {@link Frames#LOOKUPS} on, under the contract of {@link #handleMessage}. A subclass
-     * that overrides it sets {@link Frames#FEATURE_BUNDLES} in {@link #getFeatures}.
+     * Handles a frame of a type from {@link Frames#LOOKUPS} on, under the contract of {@link #handleMessage}.
      */
     protected void handleBundleFrame(ByteBuf frame) throws IOException {
         throw new IOException("unexpected frame type " + frame.getByte(Frames.TYPE));
     }
 
     /** Returns the feature bits of this end's hello. */
-    protected int getFeatures() {
-        return 0;
-    }
 
     /** Follows the last frame of one read from the socket. */
     protected void handleReadComplete() {}
@@ -117,11 +112,6 @@ public abstract class Link extends ChannelInboundHandlerAdapter {
 
     public final boolean isReady() {
         return isReady;
-    }
-
-    /** Returns whether the other end's hello had the bit {@code feature}. Valid from {@link #handleHello} on. */
-    public final boolean hasPeerFeature(int feature) {
-        return (peerFeatures & feature) != 0;
     }
 
     /** Returns whether the other end has sent a {@link Frames#DRAIN}. */
@@ -186,7 +176,7 @@ public abstract class Link extends ChannelInboundHandlerAdapter {
     }
 
     private void sendHello() {
-        sendControl(createHello().setByte(Frames.CODE, Frames.VERSION).setInt(Frames.SOURCE_HOST, getFeatures()));
+        sendControl(createHello().setByte(Frames.CODE, Frames.VERSION));
     }
 
     private int readMicros() {
@@ -262,10 +252,10 @@ public abstract class Link extends ChannelInboundHandlerAdapter {
     private void acceptHello(int type, ByteBuf frame) throws IOException {
         int version = frame.getByte(Frames.CODE);
         if (type != Frames.HELLO || version != Frames.VERSION) {
-            throw new IOException("expected a hello of version " + Frames.VERSION + ", found frame type " + type
-                    + " with code " + version);
+            throw new IOException(
+                    "expected a hello of version " + Frames.VERSION + ", found frame type " + type + " with code "
+                            + version + "; run the same release on both ends, as docs/operator/upgrading.md describes");
         }
-        peerFeatures = frame.getInt(Frames.SOURCE_HOST);
         // The hello must precede any message that another thread sends once the subclass has published the link.
         if (!isInitiator) {
             sendHello();

@@ -55,7 +55,7 @@ final class BundleQuota {
         return header.isExpiring() ? expiringLimiter : isCurrent ? currentLimiter : aheadLimiter;
     }
 
-    boolean hasSpareMemory(BundleHeader header) {
+    boolean hasFreeMemory(BundleHeader header) {
         return getUsedBytes() + header.getBodyLength() <= capacityBytes;
     }
 
@@ -63,7 +63,7 @@ final class BundleQuota {
     synchronized boolean reserveMemory(BundleHeader header) {
         int length = header.getBodyLength();
         if (header.isExpiring()) {
-            boolean hasCapacity = hasSpareMemory(header);
+            boolean hasCapacity = hasFreeMemory(header);
             expiringBytes += hasCapacity ? length : 0;
             return hasCapacity;
         }

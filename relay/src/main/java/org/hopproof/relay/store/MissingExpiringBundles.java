@@ -30,7 +30,7 @@ final class MissingExpiringBundles {
     /** Returns whether the store lacks the network's current expiring bundle, and has the spare memory for it. */
     boolean isFetchDue(Directory directory, int asn) {
         BundleHeader header = headers.get(asn);
-        return header != null && store.quota.hasSpareMemory(header) && !hasCurrentBundle(directory, asn);
+        return header != null && store.quota.hasFreeMemory(header) && !hasCurrentBundle(directory, asn);
     }
 
     /** Removes the headers that are outdated or stored, and passes {@code output} the index of each network with a due fetch. */

@@ -28,8 +28,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class AnswerFetcher {
     /**
-     * How long a network that has refused the question about its own leaf, as release 0.2.0 does, is not asked again. A block
-     * has the same effect, and its end must reach watched routes within 30 s.
+     * How long a network that has refused the question about its own leaf is not asked again. That is a block,
+     * whose end must reach watched routes within 30 s.
      */
     private static final int OWN_LEAF_REFUSAL_MILLIS = 20_000;
 

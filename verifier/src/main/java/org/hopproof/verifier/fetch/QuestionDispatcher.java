@@ -119,8 +119,7 @@ public final class QuestionDispatcher {
         AnswerCache cache = querier.cache();
         describeQuestion(question, querier, end, directory);
         question.answerToken = cache.getAnswerToken(end);
-        // Release 0.2.0 would charge a question about its own leaf, and refuses it for free with this flag.
-        question.requiresToken = tokenCount > 0 || question.prover == question.subject;
+        question.requiresToken = tokenCount > 0;
         for (int index = 0; index < Question.LINK_TOKEN_COUNT; index++) {
             question.linkTokens[index] = index < tokenCount ? tokens[index] : 0;
         }

@@ -11,11 +11,11 @@ import org.hopproof.net.Address;
 import org.hopproof.net.Identity;
 import org.junit.jupiter.api.Test;
 
-class SilentHostsTest {
+class HostCircuitBreakersTest {
     private static final Result TIMEOUT = Result.refuse(Reason.TIMEOUT, null);
 
     private final CompletableFuture<Void> probe = new CompletableFuture<>();
-    private final SilentHosts hosts = new SilentHosts(unused -> probe);
+    private final HostCircuitBreakers hosts = new HostCircuitBreakers(unused -> probe);
     private final ClientProfile profile = createProfile(1);
 
     private static ClientProfile createProfile(int port) {

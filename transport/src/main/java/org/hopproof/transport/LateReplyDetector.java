@@ -6,7 +6,7 @@ import org.hopproof.relay.link.Timing;
  * Whether most replies of one host have been late for a second. The admission window drains an event loop's own queue
  * sooner, so narrowing it further would only hold back the questions to other hosts. Not thread-safe.
  */
-final class Lateness {
+final class LateReplyDetector {
     /** From this delay beyond the round trip on, the verifier's admission window falls to its minimum. */
     static final int LATE_DELAY_MILLIS = 85;
 

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * A circuit breaker for each host. Every request to a paused host takes the client's whole timeout, so after a long silence
  * requests are refused at once while one probe waits for the host. Thread-safe.
  */
-final class SilentHosts {
+final class HostCircuitBreakers {
     static final int MAX_SILENCE_SECONDS = 25;
 
     /** A failure that is quicker, such as a refused connection, does not slow a file down. */
@@ -35,7 +35,7 @@ final class SilentHosts {
     private final Map<Address, Silence> silences = new HashMap<>();
 
     /** @param probeSender returns a future that completes when the host responds or the client's timeout expires */
-    SilentHosts(Function<ClientProfile, CompletableFuture<?>> probeSender) {
+    HostCircuitBreakers(Function<ClientProfile, CompletableFuture<?>> probeSender) {
         this.probeSender = probeSender;
     }
 
