@@ -9,11 +9,19 @@ import org.hopproof.log.directory.Block;
 import org.hopproof.log.directory.Command;
 import org.hopproof.log.directory.Commands;
 import org.hopproof.log.directory.Directory;
-import org.hopproof.log.directory.DirectoryEditor;
 import org.hopproof.log.directory.Federation;
 import org.hopproof.log.directory.Outcome;
 import org.hopproof.log.directory.SigningKey;
 import org.hopproof.log.directory.VerifiedBatch;
+import org.hopproof.log.register.LogEditor;
+import org.hopproof.log.register.LogRequest;
+import org.hopproof.log.register.LogState;
+import org.hopproof.log.register.RegisterLog;
+import org.hopproof.log.register.RegisterQuery;
+import org.hopproof.log.register.RegisterSync;
+import org.hopproof.log.register.Transaction;
+import org.hopproof.log.register.TransactionOutcome;
+import org.hopproof.net.Fingerprint;
 
 /**
  * The log's state machine with its own federation key and without replication, for unit tests and JIT warm-up.
@@ -23,7 +31,7 @@ public final class InMemoryLog implements LogClient {
     private final SigningKey federationKey = SigningKey.generate();
     private final Federation federation = Federation.of(federationKey.getPublicKey(), List.of());
     private final List<Block> blocks = new ArrayList<>();
-    private volatile Directory directory = Directory.createEmpty(federation);
+    private final RegisterLog log = new RegisterLog(federation);
     private volatile boolean isAvailable = true;
 
     public SigningKey getFederationKey() {
@@ -36,7 +44,11 @@ public final class InMemoryLog implements LogClient {
     }
 
     public Directory getDirectory() {
-        return directory;
+        return getState().directory();
+    }
+
+    public synchronized LogState getState() {
+        return log.getState();
     }
 
     public synchronized List<Block> getBlocks() {
@@ -48,18 +60,22 @@ public final class InMemoryLog implements LogClient {
         isAvailable = available;
     }
 
-    /** Drops the blocks after {@code earlier}, as a forced recovery does. */
+    /** Drops the blocks after {@code earlier}, as a forced recovery does. The registers stay. */
     public synchronized void rollBack(Directory earlier) {
-        blocks.subList((int) earlier.getHeight(), blocks.size()).clear();
-        directory = earlier;
+        rollBack(new LogState(earlier, log.getState().registers()));
+    }
+
+    public synchronized void rollBack(LogState earlier) {
+        blocks.subList((int) earlier.directory().getHeight(), blocks.size()).clear();
+        log.rollBack(earlier);
     }
 
     public void listAsns(int... asns) {
-        appendAll(Commands.listAsns(directory, federationKey, asns)).join();
+        appendAll(Commands.listAsns(getDirectory(), federationKey, asns)).join();
     }
 
     public void admit(List<Admission> admissions) {
-        appendAll(Commands.admit(directory, federationKey, admissions)).join();
+        appendAll(Commands.admit(getDirectory(), federationKey, admissions)).join();
     }
 
     @Override
@@ -71,19 +87,50 @@ public final class InMemoryLog implements LogClient {
         return CompletableFuture.completedFuture(batch.mergeOutcomes(executeCommands(batch.getValidCommands())));
     }
 
-    private synchronized List<Outcome> executeCommands(List<Command> commands) {
-        DirectoryEditor editor = new DirectoryEditor(directory);
-        DirectoryEditor.Execution execution = editor.executeCommands(commands);
+    private List<Outcome> executeCommands(List<Command> commands) {
+        return ((LogRequest.AppendResult) executeRequest(new LogRequest.Append(commands))).outcomes();
+    }
+
+    private synchronized LogRequest.Result executeRequest(LogRequest request) {
+        LogEditor.Execution execution = log.executeEntry(List.of(request));
         if (execution.block() != null) {
             blocks.add(execution.block());
         }
-        directory = editor.build();
-        return execution.outcomes();
+        return execution.results().get(0);
+    }
+
+    /** Returns the access to the registers that a connection with the TLS key {@code key} has. */
+    public RegisterClient connect(Fingerprint key) {
+        return new RegisterClient() {
+            @Override
+            public CompletableFuture<TransactionOutcome> submit(Transaction transaction) {
+                return isAvailable
+                        ? CompletableFuture.completedFuture(executeTransaction(key, transaction))
+                        : createUnavailable();
+            }
+
+            @Override
+            public CompletableFuture<RegisterSync> sync(Directory known, List<RegisterQuery> queries) {
+                return isAvailable
+                        ? CompletableFuture.completedFuture(readRegisters(key, queries))
+                        : createUnavailable();
+            }
+        };
+    }
+
+    private TransactionOutcome executeTransaction(Fingerprint sender, Transaction transaction) {
+        return transaction.hasValidSignatures(federation, sender)
+                ? ((LogRequest.WriteResult) executeRequest(new LogRequest.Write(sender, transaction))).outcome()
+                : TransactionOutcome.BAD_SIGNATURE;
+    }
+
+    private synchronized RegisterSync readRegisters(Fingerprint reader, List<RegisterQuery> queries) {
+        return log.sync(reader, queries);
     }
 
     @Override
     public CompletableFuture<Directory> sync(Directory known) {
-        return isAvailable ? CompletableFuture.completedFuture(directory) : createUnavailable();
+        return isAvailable ? CompletableFuture.completedFuture(getDirectory()) : createUnavailable();
     }
 
     @Override

@@ -154,6 +154,14 @@ public final class Commands {
         return bindHosts(directory, asn, keys, List.of(new Binding(slot, host, address)));
     }
 
+    /** Empties the slot of {@code host}, whichever it is. */
+    public static Command unbindHost(Directory directory, int asn, NetworkKeys keys, Fingerprint host) {
+        return sign(
+                directory,
+                keys,
+                new HostOperation.UnbindHost(asn, directory.getNetwork(asn).revision(), host));
+    }
+
     /** Empties the slot of {@code host}, which must not be the committer. */
     public static Command removeStandby(Directory directory, int asn, NetworkKeys keys, Fingerprint host) {
         return sign(

@@ -245,6 +245,11 @@ public final class Directory {
         return networks[index].slots().fence();
     }
 
+    /** Returns how many times a host was put into one of the network's slots. */
+    public int getBindingCount(int index) {
+        return networks[index].slots().bindingCount();
+    }
+
     /** Returns the network's opaque security sequence number. It only rises, until a revocation resets it to 0. */
     public long getSecuritySequence(int index) {
         return networks[index].securitySequence();
@@ -308,6 +313,13 @@ public final class Directory {
     NetworkRecord getNetwork(int asn) {
         int index = findIndex(asn);
         return index < 0 ? NetworkRecord.createListed(asn) : networks[index];
+    }
+
+    /** Returns this directory after {@code commands}, to plan a command that follows them. Signatures are not verified. */
+    public Directory applyCommands(List<Command> commands) {
+        DirectoryEditor editor = new DirectoryEditor(this);
+        editor.executeCommands(commands);
+        return editor.build();
     }
 
     /** Writes a snapshot. */

@@ -24,7 +24,11 @@ public final class DirectoryEditor {
 
     private final Directory base;
     private final Int2ObjectMap<NetworkRecord> changes = new Int2ObjectOpenHashMap<>();
+    private final List<Command> appliedCommands = new ArrayList<>();
     private ChainHead head;
+
+    /** The table that must be copied before a change: the base's, or the one to which a failed batch returns. */
+    private RelayTable frozenRelays;
 
     Federation federation;
     int replicaRevision;
@@ -42,30 +46,68 @@ public final class DirectoryEditor {
         indexByAsn = base.indexByAsn;
         hosts = base.hosts;
         relays = base.relays;
+        frozenRelays = relays;
         hostsVersion = base.hostsVersion;
         memberCount = base.memberCount;
     }
 
     /** Executes commands whose signatures are already verified; checks that each signer has the authority. */
     public Execution executeCommands(List<Command> commands) {
-        List<Outcome> outcomes = new ArrayList<>(commands.size());
-        List<Command> applied = new ArrayList<>();
-        for (Command command : commands) {
-            Outcome outcome = executeCommand(command);
-            outcomes.add(outcome);
-            if (outcome.status() == Outcome.Status.APPLIED) {
-                applied.add(command);
-            }
-        }
-        if (applied.isEmpty()) {
-            return new Execution(outcomes, null);
-        }
-        Block block = Block.create(head, applied);
-        head = block.head();
-        return new Execution(outcomes, block);
+        List<Outcome> outcomes = commands.stream()
+                .map(command -> executeCommand(command, operation -> null))
+                .toList();
+        return new Execution(outcomes, finishBlock());
     }
 
-    private Outcome executeCommand(Command command) {
+    /** Extends the chain by the commands that were applied since the last block. Returns null if there are none. */
+    public @Nullable Block finishBlock() {
+        if (appliedCommands.isEmpty()) {
+            return null;
+        }
+        Block block = Block.create(head, appliedCommands);
+        appliedCommands.clear();
+        head = block.head();
+        return block;
+    }
+
+    /**
+     * Accepts all of {@code commands} and returns null, or changes nothing and returns the cause of the first rejection.
+     * Member {@code asn} must be the signer of each, so they change only its row, the hosts and the relays.
+     */
+    public @Nullable String executeAtomically(int asn, List<Command> commands) {
+        int index = findIndex(asn);
+        NetworkRecord savedChange = changes.get(index);
+        HostTable savedHosts = hosts;
+        Object savedHostsVersion = hostsVersion;
+        int savedCommandCount = appliedCommands.size();
+        frozenRelays = relays;
+        if (savedHosts != base.hosts) {
+            savedHosts.setSavepoint();
+        }
+        for (Command command : commands) {
+            Outcome outcome = executeCommand(command, operation -> null);
+            if (!outcome.isAccepted()) {
+                changes.compute(index, (key, change) -> savedChange);
+                if (savedHosts != base.hosts) {
+                    savedHosts.rollBack();
+                }
+                hosts = savedHosts;
+                relays = frozenRelays;
+                hostsVersion = savedHostsVersion;
+                appliedCommands
+                        .subList(savedCommandCount, appliedCommands.size())
+                        .clear();
+                return outcome.message();
+            }
+        }
+        return null;
+    }
+
+    /**
+     * Executes one command of the next {@linkplain #finishBlock block}. {@code findRefusal} returns a further cause of
+     * rejection, or null; it sees only an operation that would otherwise apply.
+     */
+    public Outcome executeCommand(Command command, Function<Operation, @Nullable String> findRefusal) {
         Operation operation = command.operation();
         if (operation.isInEffect(this)) {
             return Outcome.DUPLICATE;
@@ -76,10 +118,12 @@ public final class DirectoryEditor {
                     + (asn == 0 ? "the federation" : "member " + Asn.format(asn)));
         }
         String conflict = operation.findConflict(this);
+        conflict = conflict != null ? conflict : findRefusal.apply(operation);
         if (conflict != null) {
             return Outcome.reject(conflict);
         }
         operation.applyTo(this);
+        appliedCommands.add(command);
         return Outcome.APPLIED;
     }
 
@@ -122,13 +166,22 @@ public final class DirectoryEditor {
         return indexByAsn.findIndex(asn);
     }
 
+    /** Returns the public Ed25519 key of {@code asn}, which is empty for a non-member. */
+    public byte[] getSigningKey(int asn) {
+        return getNetwork(asn).signingKey();
+    }
+
+    public boolean isBound(int asn, Fingerprint host) {
+        return findSlot(asn, host) >= 0;
+    }
+
     public Directory build() {
         return head.equals(base.head) ? base : new Directory(this, head);
     }
 
     private byte[] getAuthorizedKey(Operation operation) {
         int asn = operation.getSignerAsn();
-        return asn == 0 ? federation.publicKey() : getNetwork(asn).signingKey();
+        return asn == 0 ? federation.publicKey() : getSigningKey(asn);
     }
 
     int getSize() {
@@ -185,7 +238,7 @@ public final class DirectoryEditor {
     }
 
     RelayTable editRelays() {
-        if (relays == base.relays) {
+        if (relays == frozenRelays) {
             relays = relays.copy();
             hostsVersion = new Object();
         }

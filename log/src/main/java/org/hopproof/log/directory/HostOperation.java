@@ -196,6 +196,37 @@ public sealed interface HostOperation extends Operation {
         }
     }
 
+    /** Empties the slot of {@code host}. If that is the committer's, the first remaining host takes over. */
+    record UnbindHost(int asn, int revision, Fingerprint host) implements HostOperation {
+        static final int TYPE = 24;
+
+        public UnbindHost {
+            Conflicts.requireNonZero(asn);
+        }
+
+        @Override
+        public boolean isInEffect(DirectoryEditor state) {
+            return new RemoveStandby(asn, revision, host).isInEffect(state);
+        }
+
+        @Override
+        public @Nullable String findConflict(DirectoryEditor state) {
+            String conflict = Conflicts.findBindingConflict(state, asn, host);
+            return conflict != null ? conflict : Conflicts.findRevisionConflict(state, asn, revision);
+        }
+
+        @Override
+        public void applyTo(DirectoryEditor state) {
+            NetworkRecord network = state.getNetwork(asn);
+            state.putNetwork(network.withSlots(network.slots().withoutSlot(state.findSlot(asn, host))));
+        }
+
+        @Override
+        public void writeTo(ByteBuf output) {
+            output.writeByte(TYPE).writeInt(asn).writeInt(revision).writeBytes(host.toBytes());
+        }
+    }
+
     /** Makes a standby the committer, unless the network has moved past the state that the standby has checked. */
     record TakeOver(int asn, int revision, int lastEpoch, long securitySequence, Fingerprint host)
             implements HostOperation {

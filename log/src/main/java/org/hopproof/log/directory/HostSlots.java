@@ -2,6 +2,7 @@ package org.hopproof.log.directory;
 
 import io.netty.buffer.ByteBuf;
 import java.util.Arrays;
+import java.util.stream.IntStream;
 import org.hopproof.core.BadInputException;
 
 /**
@@ -64,6 +65,18 @@ record HostSlots(int[] hostIndexes, int committerSlot, int fence, int bindingCou
         int[] changed = EMPTY.hostIndexes.clone();
         changed[slot] = hostIndexes[slot];
         return new HostSlots(changed, slot, slot == committerSlot ? fence : fence + 1, bindingCount, takeoverCount);
+    }
+
+    /** Empties {@code slot}. If it was the committer's, that becomes the first slot with a host, or else slot 0. */
+    HostSlots withoutSlot(int slot) {
+        HostSlots emptied = withHost(slot, -1);
+        int nextSlot = slot != committerSlot
+                ? committerSlot
+                : IntStream.range(0, hostIndexes.length)
+                        .filter(candidate -> emptied.hostIndexes[candidate] >= 0)
+                        .findFirst()
+                        .orElse(0);
+        return new HostSlots(emptied.hostIndexes, nextSlot, emptied.fence, bindingCount, takeoverCount);
     }
 
     HostSlots withoutHosts() {

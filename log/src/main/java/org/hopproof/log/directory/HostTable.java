@@ -1,6 +1,8 @@
 package org.hopproof.log.directory;
 
 import io.netty.buffer.ByteBuf;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
@@ -61,6 +63,11 @@ final class HostTable {
     private Object2IntOpenHashMap<Fingerprint> indexByFingerprint;
     private boolean isIndexShared;
 
+    /** The size at the savepoint, and the rows below it that have changed since, with their content at that time. */
+    private int savedSize;
+
+    private final Int2ObjectMap<Row> savedRows = new Int2ObjectOpenHashMap<>(0);
+
     HostTable() {
         rows = new ArrayList<>();
         indexByFingerprint = new Object2IntOpenHashMap<>();
@@ -76,8 +83,8 @@ final class HostTable {
         return rows.size();
     }
 
-    List<Row> copyRows() {
-        return List.copyOf(rows);
+    Row[] copyRows() {
+        return rows.toArray(new Row[0]);
     }
 
     Row getRow(int hostIndex) {
@@ -115,7 +122,23 @@ final class HostTable {
     }
 
     void updateRow(int hostIndex, UnaryOperator<Row> update) {
-        rows.set(hostIndex, update.apply(rows.get(hostIndex)));
+        Row previous = rows.set(hostIndex, update.apply(rows.get(hostIndex)));
+        if (hostIndex < savedSize) {
+            savedRows.putIfAbsent(hostIndex, previous);
+        }
+    }
+
+    /** Sets the state to which {@link #rollBack} returns. A copy of the table would take linear time for each batch. */
+    void setSavepoint() {
+        savedSize = rows.size();
+        savedRows.clear();
+    }
+
+    void rollBack() {
+        savedRows.forEach(rows::set);
+        while (rows.size() > savedSize) {
+            indexByFingerprint.removeInt(rows.remove(rows.size() - 1).fingerprint());
+        }
     }
 
     /** Replaces each route by the equal object in {@code older}, if there is one. */

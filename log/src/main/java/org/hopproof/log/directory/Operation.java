@@ -32,6 +32,9 @@ public sealed interface Operation
                 Operation.RotateKeys,
                 Operation.Commit,
                 Operation.RaiseSecuritySequence {
+    /** The cause of rejection of an operation that {@link #isPermittedFrom} refuses. */
+    String WRONG_SENDER_MESSAGE = "a binding or a route must be sent by the host that it names";
+
     /** Returns the member whose key must sign this operation, or 0 for the federation key. */
     default int getSignerAsn() {
         return 0;
@@ -82,6 +85,8 @@ public sealed interface Operation
                         Binary.readList(input, Binding::readFrom));
             case RemoveStandby.TYPE ->
                 new RemoveStandby(input.readInt(), input.readInt(), Binary.readFingerprint(input));
+            case HostOperation.UnbindHost.TYPE ->
+                new HostOperation.UnbindHost(input.readInt(), input.readInt(), Binary.readFingerprint(input));
             case TakeOver.TYPE ->
                 new TakeOver(
                         input.readInt(),
