@@ -58,10 +58,18 @@ groups:
           summary: "Relay {{ $labels.instance }} cannot save bundles"
           description: A restart must fetch them again. Check the disk of bundle_directory.
 
+      - alert: HopproofRelayMemoryFull
+        expr: hopproof_relay_unstored_bundles > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "Relay {{ $labels.instance }} lacks the memory for all bundles"
+          description: Verifiers must ask those networks, which is slower. The relay's log names the limit to raise.
+
       - alert: HopproofRelayBundlesRefused
         expr: increase(hopproof_relay_refused_bundles_total[5m]) > 0
         for: 10m
         labels: {severity: warning}
         annotations:
           summary: "Relay {{ $labels.instance }} refuses bundles"
-          description: A network exceeds its rate, or bundle_memory_mib is too small.
+          description: A network exceeds its rate, or the memory for bundles is full.

@@ -112,6 +112,21 @@ tests:
               summary: Relay a cannot save bundles
               description: A restart must fetch them again. Check the disk of bundle_directory.
 
+  - name: HopproofRelayMemoryFull
+    interval: 1m
+    input_series:
+      - {series: 'hopproof_relay_unstored_bundles{instance="a"}', values: 1x20}
+      - {series: 'hopproof_relay_unstored_bundles{instance="b"}', values: 0+0x20}
+    alert_rule_test:
+      - {eval_time: 9m, alertname: HopproofRelayMemoryFull, exp_alerts: []}
+      - eval_time: 15m
+        alertname: HopproofRelayMemoryFull
+        exp_alerts:
+          - exp_labels: {instance: a, severity: warning}
+            exp_annotations:
+              summary: Relay a lacks the memory for all bundles
+              description: Verifiers must ask those networks, which is slower. The relay's log names the limit to raise.
+
   - name: HopproofRelayBundlesRefused
     interval: 1m
     input_series:
@@ -125,4 +140,4 @@ tests:
           - exp_labels: {instance: a, severity: warning}
             exp_annotations:
               summary: Relay a refuses bundles
-              description: A network exceeds its rate, or bundle_memory_mib is too small.
+              description: A network exceeds its rate, or the memory for bundles is full.

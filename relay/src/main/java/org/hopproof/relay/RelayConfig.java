@@ -7,7 +7,6 @@ import org.hopproof.net.Address;
 import org.hopproof.net.Binary;
 import org.hopproof.net.DurableFiles;
 import org.hopproof.net.Json;
-import org.hopproof.relay.store.BundleSettings;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,8 +33,8 @@ public final class RelayConfig {
     /** Holds a copy of the bundles, so that a restart need not fetch them again. */
     public String bundleDirectory = "data/bundles";
 
-    /** The memory for bundles. A lookup in one that does not fit is a miss. */
-    public int bundleMemoryMib = BundleSettings.DEFAULT_CAPACITY_MIB;
+    /** The memory for bundles, or null to derive it from the directory and the machine. */
+    public @Nullable Integer bundleMemoryMib;
 
     /** The address that serves Prometheus metrics, or null for none. */
     public @Nullable Address metricsListen;
@@ -54,7 +53,9 @@ public final class RelayConfig {
         Binary.requireVersion(file.toString(), config.version, FORMAT_VERSION);
         checkRange(file, "threads", config.threads, MAX_THREAD_COUNT);
         checkRange(file, "warm_up_seconds", config.warmUpSeconds, MAX_WARM_UP_SECONDS);
-        checkRange(file, "bundle_memory_mib", config.bundleMemoryMib, MAX_BUNDLE_MEMORY_MIB);
+        if (config.bundleMemoryMib != null) {
+            checkRange(file, "bundle_memory_mib", config.bundleMemoryMib, MAX_BUNDLE_MEMORY_MIB);
+        }
         return config;
     }
 

@@ -46,7 +46,7 @@ public final class RelayDaemon implements AutoCloseable {
         closers.push(bundleThread::close);
         BundleSettings bundleSettings = new BundleSettings(
                 config.resolvePath(config.bundleDirectory),
-                (long) config.bundleMemoryMib << 20,
+                config.bundleMemoryMib == null ? null : Long.valueOf((long) config.bundleMemoryMib << 20),
                 bundleThread.getNextEventLoop(),
                 () -> mirror.getView().isUsable(environment.clock()));
         relay = new Relay(

@@ -12,7 +12,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Collectors;
-import org.hopproof.relay.store.BundleSettings;
+import org.hopproof.relay.store.BundleCapacity;
 
 /**
  * The JVM options of every daemon that a lab or a deployment starts: those of the release, and the share of the machine
@@ -76,7 +76,8 @@ public final class JvmOptions {
         }
         if (sharesMachine) {
             command.add("-Xmx" + heapBytes / MIB + "m");
-            command.add("-XX:MaxDirectMemorySize=" + (heapBytes / MIB + BundleSettings.DEFAULT_CAPACITY_MIB) + "m");
+            long directBytes = heapBytes + BundleCapacity.getDefaultBytes(listedAsnCount);
+            command.add("-XX:MaxDirectMemorySize=" + directBytes / MIB + "m");
         }
         command.addAll(List.of(
                 "-XX:ActiveProcessorCount=" + coreCount,

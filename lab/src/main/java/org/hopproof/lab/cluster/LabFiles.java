@@ -28,6 +28,7 @@ record LabFiles(Path directory) {
      * @param leaderTerm 0 unless it is a log replica that leads
      * @param committedCount the networks that a host's mirror shows as committed
      * @param bundleCount the networks whose current bundle a relay holds
+     * @param unstoredBundleCount the current bundles for which a relay has no memory
      * @param fillMillis the time from the end of a relay's warm-up to the last change of {@code bundleCount}
      * @param counters as of the moment at which it applied {@code faultGeneration}
      */
@@ -39,6 +40,7 @@ record LabFiles(Path directory) {
             int connectedHostCount,
             int connectedRelayCount,
             int bundleCount,
+            int unstoredBundleCount,
             long fillMillis,
             long faultGeneration,
             Map<Counter, Long> counters) {}

@@ -1,5 +1,6 @@
 package org.hopproof.lab.cluster;
 
+import org.hopproof.relay.store.BundleStatistics;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -185,13 +186,15 @@ public final class LabProcess {
                     relayCount,
                     0,
                     0,
+                    0,
                     faults.generation(),
                     counters);
         }
         RelayDaemon relayDaemon = relay;
         if (relayDaemon != null) {
             int connectedCount = relayDaemon.getRelay().getStatistics().connectedRelays();
-            int currentCount = relayDaemon.getRelay().getBundleStatistics().currentBundles();
+            BundleStatistics bundles = relayDaemon.getRelay().getBundleStatistics();
+            int currentCount = bundles.currentBundles();
             if (currentCount != bundleCount) {
                 bundleCount = currentCount;
                 fillMillis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - relayStartNanos);
@@ -204,13 +207,14 @@ public final class LabProcess {
                     0,
                     connectedCount,
                     bundleCount,
+                    bundles.unstoredBundles(),
                     fillMillis,
                     faults.generation(),
                     counters);
         }
         boolean isReady = hasStarted && log != null && log.isReady();
         long leaderTerm = log != null && log.isLeader() ? log.getTerm() : 0;
-        return new Report(self, isReady, leaderTerm, 0, 0, 0, 0, 0, faults.generation(), counters);
+        return new Report(self, isReady, leaderTerm, 0, 0, 0, 0, 0, 0, faults.generation(), counters);
     }
 
     /** A full disk is a fault for the daemon to handle, so it must not end the process here. */

@@ -92,6 +92,10 @@ final class ProcessGroup {
                 int count = relay.checkReady()
                         ? relay.findReport().map(Report::bundleCount).orElse(0)
                         : 0;
+                if (relay.findReport().map(Report::unstoredBundleCount).orElse(0) > 0) {
+                    throw new IOException("%s lacks the memory for %d bundles; its output is in %s"
+                            .formatted(relay.getName(), expectedCount, files.getControlDirectory()));
+                }
                 return count >= expectedCount
                         ? Optional.empty()
                         : Optional.of("%s holds %d of %d bundles".formatted(relay.getName(), count, expectedCount));

@@ -21,7 +21,7 @@ final class BundleQuota {
     private static final int TOKENS_PER_SECOND = 4;
     private static final int BURST_TOKEN_COUNT = 1024;
 
-    private final long capacityBytes;
+    private volatile long capacityBytes;
 
     /** Bundles ahead of their root have their own limit, because a relay may replay those of voided trees. */
     private final RateLimiter aheadLimiter;
@@ -94,6 +94,10 @@ final class BundleQuota {
 
     synchronized long getUsedBytes() {
         return usedBytes + expiringBytes;
+    }
+
+    void setCapacityBytes(long newCapacityBytes) {
+        capacityBytes = newCapacityBytes;
     }
 
     long getCapacityBytes() {

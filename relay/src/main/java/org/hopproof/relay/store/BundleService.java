@@ -7,7 +7,6 @@ import io.netty.buffer.Unpooled;
 import io.netty.channel.EventLoop;
 import io.netty.util.concurrent.FastThreadLocal;
 import io.netty.util.concurrent.Ticker;
-import io.netty.util.internal.PlatformDependent;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -68,9 +67,8 @@ public final class BundleService implements AutoCloseable {
         this.readerLoops = readerLoops;
         eventLoop = settings.eventLoop();
         Ticker ticker = eventLoop.ticker();
-        // The sockets' buffers need the remaining quarter.
-        long capacityBytes = Math.min(settings.capacityBytes(), PlatformDependent.maxDirectMemory() / 4 * 3);
-        store = new BundleStore(settings.directory(), capacityBytes, ticker);
+        store = new BundleStore(
+                settings.directory(), BundleCapacity.createForThisProcess(settings.capacityBytes()), ticker);
         replicator = new BundleReplicator(store, peers, counters, ticker);
         store.update(directorySupplier.get(), settings.isDirectoryCurrent().getAsBoolean());
     }
@@ -216,6 +214,8 @@ public final class BundleService implements AutoCloseable {
                 currentCount,
                 awaitedCount,
                 store.countUnsavedBundles(),
+                store.unstoredBundles.getCount(),
+                store.unstoredBundles.sumBytes(),
                 store.quota.getUsedBytes(),
                 store.quota.getCapacityBytes(),
                 counters.hits.get(),

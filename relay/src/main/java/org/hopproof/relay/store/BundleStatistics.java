@@ -11,6 +11,7 @@ import org.hopproof.net.MetricSet;
  * @param currentBundles networks whose current epoch has a bundle with entries here
  * @param awaitedBundles networks that are known to seal their current epoch, or are awaited, and have no bundle here
  * @param unsavedBundles those whose file could not be written
+ * @param unstoredBundles current ones that do not fit into the memory, of {@code unstoredBytes} together
  * @param storedBytes includes predecessors, bundles ahead of their root, and the memory reserved for transfers
  * @param refusedBundles offers that exceeded a network's rate or the capacity
  * @param sourceFaults transfers that stalled or did not match their hash, and malformed or forged frames
@@ -20,6 +21,8 @@ public record BundleStatistics(
         int currentBundles,
         int awaitedBundles,
         int unsavedBundles,
+        int unstoredBundles,
+        long unstoredBytes,
         long storedBytes,
         long capacityBytes,
         long hits,
@@ -35,6 +38,8 @@ public record BundleStatistics(
         metrics.addGauge("relay_bundles", "Networks whose current bundle is stored", currentBundles);
         metrics.addGauge("relay_awaited_bundles", "Networks whose current bundle has yet to arrive", awaitedBundles);
         metrics.addGauge("relay_unsaved_bundles", "Bundles whose file could not be written", unsavedBundles);
+        metrics.addGauge("relay_unstored_bundles", "Current bundles that do not fit into the memory", unstoredBundles);
+        metrics.addGauge("relay_unstored_bundle_bytes", "The size of those bundles", unstoredBytes);
         metrics.addGauge("relay_bundle_bytes", "Memory that bundles use or have reserved", storedBytes);
         metrics.addGauge("relay_bundle_capacity_bytes", "The limit on that memory", capacityBytes);
         metrics.addCounter(

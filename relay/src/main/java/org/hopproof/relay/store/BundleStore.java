@@ -54,7 +54,9 @@ public final class BundleStore implements AutoCloseable {
 
     final BundleQuota quota;
     final ExpiringBundles expiringBundles;
+    final UnstoredBundles unstoredBundles = new UnstoredBundles();
 
+    private final BundleCapacity capacity;
     private final Ticker ticker;
     private final @Nullable BundleFiles files;
 
@@ -72,9 +74,11 @@ public final class BundleStore implements AutoCloseable {
     private long nextSaveRetryNanos;
 
     /** Loads the files in {@code bundleDirectory}. With null, the store uses no disk. */
-    public BundleStore(@Nullable Path bundleDirectory, long capacityBytes, Ticker ticker) {
+    public BundleStore(@Nullable Path bundleDirectory, BundleCapacity capacity, Ticker ticker) {
+        this.capacity = capacity;
         this.ticker = ticker;
-        quota = new BundleQuota(capacityBytes, ticker);
+        // The files are loaded before the size of the directory is known.
+        quota = new BundleQuota(capacity.getBytes(Directory.MAX_SIZE), ticker);
         expiringBundles = new ExpiringBundles(ticker, this::releaseBundle);
         nextSaveRetryNanos = ticker.nanoTime();
         files = bundleDirectory == null ? null : new BundleFiles(bundleDirectory);
@@ -166,12 +170,15 @@ public final class BundleStore implements AutoCloseable {
 
     /** Reserves memory for a bundle. A current main one may take that of its own network's other bundles. */
     boolean reserveMemory(BundleHeader header, boolean isCurrent) {
-        if (quota.reserveMemory(header)) {
-            return true;
-        } else if (isCurrent && !header.isExpiring()) {
-            removeOthers(header.getProver(), other -> true);
+        boolean isReserved = quota.reserveMemory(header);
+        if (isCurrent && !header.isExpiring()) {
+            if (!isReserved) {
+                removeOthers(header.getProver(), other -> true);
+                isReserved = quota.reserveMemory(header);
+            }
+            unstoredBundles.recordReservation(header, isReserved);
         }
-        return quota.reserveMemory(header);
+        return isReserved;
     }
 
     /** Takes over a verified bundle, for which memory is reserved. */
@@ -189,6 +196,8 @@ public final class BundleStore implements AutoCloseable {
         long nowNanos = ticker.nanoTime();
         this.isDirectoryCurrent = isDirectoryCurrent;
         IntSet changedAsns = directory.getHeight() > 0 ? adoptDirectory(directory) : IntSet.of();
+        changedAsns.forEach(asn -> unstoredBundles.removeIfOutdated(asn, directory));
+        unstoredBundles.warnIfDue(capacity, quota.getCapacityBytes(), nowNanos);
         expiringBundles.removeOutdatedBundles(directory, InstantSource.system());
         while (!expiries.isEmpty() && expiries.peek().deadlineNanos - nowNanos <= 0) {
             Expiry expiry = expiries.remove();
@@ -231,6 +240,7 @@ public final class BundleStore implements AutoCloseable {
                 outdated.add(bundle);
             }
         }
+        quota.setCapacityBytes(capacity.getBytes(directory.getSize()));
         snapshot = new Snapshot(directory, bundles);
         loadedBundles = List.of();
         for (Bundle bundle : outdated) {

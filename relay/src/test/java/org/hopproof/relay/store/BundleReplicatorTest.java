@@ -78,6 +78,23 @@ class BundleReplicatorTest {
     }
 
     @Test
+    void bundleThatDoesNotFitIsReportedUntilItsSuccessorFits() {
+        addRelays(1, 1, 48 * (16 + Member.SEALED_LENGTH));
+        UnstoredBundles unstored = relays.nodes.get(0).store.unstoredBundles;
+        waitUntilSpread(List.of(publishEpoch(relays.addMember(0), 0, 1, 32)));
+        assertThat(unstored.getCount()).isZero();
+
+        Member member = relays.addMember(0);
+        Bundle refused = publishEpoch(member, 0, 1, 32);
+        relays.advanceMillis(1_000);
+        assertThat(unstored.getCount()).isOne();
+        assertThat(unstored.sumBytes()).isEqualTo(refused.getHeader().getBodyLength());
+
+        waitUntilSpread(List.of(publishEpoch(member, 0, 2, 16)));
+        assertThat(unstored.getCount()).isZero();
+    }
+
+    @Test
     void fetchOfAnExpiringBundleIsCancelledForAMainBundle() {
         long capacityBytes = 32 * (16 + Member.SEALED_LENGTH);
         addRelays(1, 1, capacityBytes);

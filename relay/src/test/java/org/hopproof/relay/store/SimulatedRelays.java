@@ -66,7 +66,7 @@ final class SimulatedRelays implements AutoCloseable {
 
         Node(int site, long capacityBytes) {
             this.site = site;
-            store = new BundleStore(null, capacityBytes, ticker);
+            store = new BundleStore(null, new BundleCapacity(capacityBytes, null), ticker);
             replicator = new BundleReplicator(store, this, counters, ticker);
         }
 
