@@ -97,6 +97,24 @@ public final class BenchCommand {
         return runScenario(Scenario.OVERLOAD, options);
     }
 
+    @Command(
+            name = "relay-overload",
+            description = "A mass reset through relays of limited bandwidth, beside quiet hosts. Run it under"
+                    + " 'unshare --map-root-user --net'. Variants: announce, verify.")
+    int runRelayOverload(
+            @Mixin RunOptions options,
+            @Option(
+                            names = "--relay-mbits",
+                            paramLabel = "N",
+                            defaultValue = "200",
+                            description = "What each relay can send, in Mbit/s (default: ${DEFAULT-VALUE}).")
+                    int relayMegabitsPerSecond)
+            throws IOException {
+        BenchParameters parameters = new BenchParameters(Scenario.RELAY_OVERLOAD);
+        parameters.relayMegabitsPerSecond = relayMegabitsPerSecond;
+        return runScenario(parameters, options);
+    }
+
     @Command(name = "reset-failure", description = "A mass reset in which one host is killed and another paused.")
     int runResetFailure(@Mixin RunOptions options) throws IOException {
         return runScenario(Scenario.RESET_FAILURE, options);
@@ -124,7 +142,10 @@ public final class BenchCommand {
     }
 
     private int runScenario(Scenario scenario, RunOptions options) throws IOException {
-        BenchParameters parameters = new BenchParameters(scenario);
+        return runScenario(new BenchParameters(scenario), options);
+    }
+
+    private int runScenario(BenchParameters parameters, RunOptions options) throws IOException {
         options.load.applyTo(parameters);
         parameters.seed = options.seed;
         parameters.networkCount = options.networkCount;

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
+import org.hopproof.lab.bench.relays.UplinkShaper;
 import org.hopproof.lab.cluster.Continent;
 import org.hopproof.lab.cluster.Lab;
 import org.hopproof.lab.cluster.LabOptions;
@@ -42,7 +43,14 @@ public final class Bench {
         options.isSealing = parameters.condition.isSealing();
         options.jvmOptions = parameters.jvmOptions;
         options.progress = parameters.progress;
+        boolean limitsUplinks = parameters.scenario == Scenario.RELAY_OVERLOAD;
+        if (limitsUplinks) {
+            UplinkShaper.prepareNamespace();
+        }
         try (Lab lab = Lab.createTemporary(topology, options)) {
+            if (limitsUplinks) {
+                UplinkShaper.limitUplinks(lab.getRelayAddresses(), parameters.relayMegabitsPerSecond);
+            }
             return runScenarios(BenchTarget.ofLab(lab), List.of(parameters), null, report -> {});
         }
     }
@@ -70,6 +78,7 @@ public final class Bench {
                 case SINGLE_RESET -> ResetScenarios.runSingleReset(run);
                 case QUESTION_FLOOD -> QuestionFlood.run(run);
                 case OVERLOAD -> ResetScenarios.runOverload(run);
+                case RELAY_OVERLOAD -> RelayOverload.run(run);
                 case RESET_FAILURE -> FaultScenarios.runResetFailure(run);
                 case FAILOVER -> FaultScenarios.runFailover(run);
                 case ROLLING_RESTART -> FaultScenarios.runRollingRestart(run);

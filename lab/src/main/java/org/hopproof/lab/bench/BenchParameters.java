@@ -42,6 +42,9 @@ public final class BenchParameters {
     /** The number of relay processes; null is the default of a lab. */
     public @Nullable Integer relayCount;
 
+    /** What each relay can send in {@link Scenario#RELAY_OVERLOAD}. */
+    public int relayMegabitsPerSecond = 200;
+
     /** Extra options for the JVM of every host and log replica. */
     public List<String> jvmOptions = List.of();
 
@@ -92,6 +95,9 @@ public final class BenchParameters {
         checkRange("send-interval", sendIntervalMillis, 100);
         checkRange("gap", gapSeconds, MAX_DURATION_SECONDS);
         checkRange("routers", routerCount, 1_000_000);
+        if (relayMegabitsPerSecond < 1) {
+            throw new BadInputException("relay-mbits " + relayMegabitsPerSecond + " is not positive");
+        }
         checkRange("load-threads", loadThreadCount, 256);
         int loadFactor = scenario == Scenario.OVERLOAD ? ResetScenarios.OVERLOAD_FACTOR : 1;
         for (int rate : rates) {

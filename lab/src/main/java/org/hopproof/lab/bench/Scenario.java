@@ -10,6 +10,7 @@ public enum Scenario {
     SINGLE_RESET(300_000, 60, List.of("shuffled", "grouped")),
     QUESTION_FLOOD(2_500_000, 2, List.of("all-links", "hot-network")),
     OVERLOAD(1_000_000, 5, List.of("verify", "announce")),
+    RELAY_OVERLOAD(300_000, 5, List.of("announce", "verify")),
     RESET_FAILURE(300_000, 5, List.of()),
     FAILOVER(
             300_000,

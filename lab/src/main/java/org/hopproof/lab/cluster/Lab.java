@@ -20,6 +20,7 @@ import org.hopproof.gateway.client.ClientProfile;
 import org.hopproof.lab.cluster.ProcessStatus.State;
 import org.hopproof.lab.topology.Topology;
 import org.hopproof.lab.topology.TopologyFiles;
+import org.hopproof.net.Address;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -139,6 +140,10 @@ public final class Lab implements Cluster, AutoCloseable {
     /** Returns the file with the standard output and error of every start of the process {@code name}. */
     public Path getOutputFile(String name) {
         return files.getOutputFile(group.getControl(name).getName());
+    }
+
+    public List<Address> getRelayAddresses() {
+        return layout.relays();
     }
 
     public List<HostSpec> getHosts() {

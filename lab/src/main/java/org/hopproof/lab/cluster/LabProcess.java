@@ -1,6 +1,5 @@
 package org.hopproof.lab.cluster;
 
-import org.hopproof.relay.store.BundleStatistics;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -20,6 +19,7 @@ import org.hopproof.net.Environment;
 import org.hopproof.net.TaskGuard;
 import org.hopproof.relay.RelayConfig;
 import org.hopproof.relay.RelayDaemon;
+import org.hopproof.relay.store.BundleStatistics;
 import org.hopproof.transport.TransportStatus.RelayStatus;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
