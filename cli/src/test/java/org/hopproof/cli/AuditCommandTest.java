@@ -114,6 +114,26 @@ class AuditCommandTest {
     }
 
     @Test
+    void doesNotConfirmALeakThatRestsOnTheStatedRoleAlone() throws Exception {
+        ObjectNode result = fetchEvidence("--role", "peer", "3 6");
+        assertThat(result.path("leak_proven").asBoolean()).isTrue();
+        assertThat(result.path("explanation").asText()).contains("to AS5 on a session with the role peer");
+
+        assertThat(runAudit(result).out())
+                .contains("0 results confirmed", "0 failed", "Not checked: the stated neighbor_role")
+                .doesNotContain("leaker AS");
+    }
+
+    /** Until 0.4.0, {@code leak_proven} also required the procedure that the verifier's commitment selects. */
+    @Test
+    void confirmsARoleConflictThatStatesNoLeak() throws Exception {
+        ObjectNode result = fetchEvidence("--role", "peer", "3 6").put("leak_proven", false);
+        result.remove("leaker");
+
+        assertThat(runAudit(result).out()).contains("1 results confirmed", "0 failed");
+    }
+
+    @Test
     void checksLeakProvenInVersion1() throws IOException {
         CommandOutput output = runAudit(validResult.deepCopy().put("version", 1).put("leak_proven", true));
         assertThat(output.out()).contains("1 failed", "leak_proven false");

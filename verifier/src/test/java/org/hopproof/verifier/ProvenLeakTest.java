@@ -52,6 +52,19 @@ class ProvenLeakTest extends SimulationTestBase {
         assertThat(router.changeCount).isEqualTo(1);
     }
 
+    @ParameterizedTest
+    @EnumSource(names = {"CUSTOMER", "PEER", "ROUTE_SERVER", "ROUTE_SERVER_CLIENT"})
+    void eachSessionOfAListedProviderGetsTheProcedureOfItsRole(Role role) {
+        federation.commitPolicy(new Policy(STUB, listAsns(LEAKER), NONE, NONE));
+        Router stub = new Router(federation.createVerifier(STUB).createClient("stub"), 0);
+
+        assertThat(stub.announceRoute(1, Update.of(Role.PROVIDER, LEAKER, WEST)).verdict)
+                .isEqualTo(Verdict.VALID);
+        Result result = stub.announceRoute(2, Update.of(role, LEAKER, WEST));
+        assertThat(result.reason).isEqualTo(Reason.ROLE_CONFLICT);
+        assertThat(result.leakProven).isTrue();
+    }
+
     @Test
     void leakOfARevokedMemberOrANonMemberIsProvenByItsNeighbors() {
         router.announceRoute(1, createPath(LEAKED_PATH));
@@ -118,7 +131,7 @@ class ProvenLeakTest extends SimulationTestBase {
     }
 
     @Test
-    void publicRecordStandsInOnlyWhileItsNetworkIsNoMember() {
+    void publicRecordCountsUntilTheFirstCommitmentOfItsNetwork() {
         // NON_MEMBER sends to LEAKER, which is not its provider, and LEAKER passes the route up.
         assertThat(router.announceRoute(1, createPath(EAST, LEAKER, NON_MEMBER)).leakProven)
                 .isFalse();
@@ -131,7 +144,13 @@ class ProvenLeakTest extends SimulationTestBase {
         assertThat(result.getSenderAspaAnswer(0)).isEqualTo(Answer.NOT_PROVIDER);
 
         federation.admitMember(NON_MEMBER);
-        federation.advanceTime(500);
+        federation.advanceTime(P4_MILLIS);
+        assertThat(router.results.get(1L).leakProven).isTrue();
+        assertThat(router.verifyUpdate(createPath(EAST, LEAKER, NON_MEMBER)).leakProven)
+                .isTrue();
+
+        federation.commitPolicy(new Policy(NON_MEMBER, listAsns(LEAKER), NONE, NONE));
+        federation.advanceTime(2_000);
         assertThat(router.results.get(1L).leakProven).isFalse();
         assertThat(router.results.get(1L).hasAspaAnswers).isFalse();
     }

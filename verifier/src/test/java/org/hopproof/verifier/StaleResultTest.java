@@ -82,12 +82,13 @@ class StaleResultTest extends SimulationTestBase {
     }
 
     @Test
-    void publicRecordStopsCountingWhenOneSyncAdmitsItsNetworkAndRevokesAnother() {
+    void publicRecordStopsCountingWhenOneSyncHasTheFirstCommitmentOfItsNetworkAndARevocation() {
         federation.group.setAspaRecords(AspaRecords.of(Map.of(NON_MEMBER, listAsns(WEST, EAST))));
         assertThat(router.announceRoute(1, createPath(EAST, LEAKER, NON_MEMBER)).leakProven)
                 .isTrue();
 
-        federation.admitMemberWithoutHost(NON_MEMBER);
+        federation.admitMember(NON_MEMBER);
+        federation.commitPolicy(new Policy(NON_MEMBER, listAsns(LEAKER), NONE, NONE));
         federation.revokeMember(FIRST_ISOLATED_ASN);
         federation.advanceTime(2_000);
 

@@ -7,7 +7,7 @@ import org.hopproof.core.path.Asn;
 
 /**
  * One network's secret neighbor lists, each sorted as signed ints and without duplicates. Providers and peers are
- * committed; customers only inform the privacy budget. Callers must not modify the arrays.
+ * committed; customers are not, and select link tokens, free subjects and the procedure of a route without a role. Callers must not modify the arrays.
  */
 public record Policy(int asn, int[] providers, int[] peers, int[] customers) {
     /** Drops AS 0, which in an ASPA record means no provider, and rejects contradictory lists. */
@@ -20,8 +20,9 @@ public record Policy(int asn, int[] providers, int[] peers, int[] customers) {
         customers = normalizeList(asn, "customers", customers);
         for (int peer : peers) {
             if (Arrays.binarySearch(providers, peer) >= 0) {
-                throw new BadInputException(
-                        Asn.format(asn) + " lists " + Asn.format(peer) + " in both providers and peers");
+                throw new BadInputException(Asn.format(asn) + " lists " + Asn.format(peer)
+                        + " in both providers and peers; list it as a provider only, since each session's stated role"
+                        + " selects the procedure for its routes");
             }
         }
     }

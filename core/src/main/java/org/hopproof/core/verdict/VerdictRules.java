@@ -40,13 +40,9 @@ public final class VerdictRules {
         return !isCommittedDownstream(role, neighborRelation) || !isStatedDownstream(role, neighborRelation);
     }
 
-    /** Returns whether the verifier's commitment or the stated {@code role} could select the downstream procedure. */
-    public static boolean selectsDownstream(Role role, Relation neighborRelation) {
-        return isCommittedDownstream(role, neighborRelation) || isStatedDownstream(role, neighborRelation);
-    }
-
     /**
-     * Sets the verdict, reason, ramp check and {@code leakProven} of {@code result}.
+     * Sets the verdict, reason, ramp check and {@code leakProven} of {@code result}. A stated role alone selects the
+     * procedure of the last two, as the ASPA draft requires, since one neighbor can have sessions of several roles.
      *
      * @param hopCount the hops of the AS path, without the hop to the verifier
      * @param neighborRelation what the verifier's policy says about the neighbor; ignored for an observer
@@ -60,13 +56,13 @@ public final class VerdictRules {
             Verdict committedVerdict = result.verdict;
             Verdict committedRampCheck = result.rampCheck;
             applyProcedure(result, hopCount, !isCommittedDownstream, missingCause);
-            result.leakProven &= committedRampCheck == Verdict.INVALID;
             boolean hasRole = role != Role.UNSPECIFIED;
             if (result.verdict != committedVerdict) {
                 setVerdict(result, Verdict.UNKNOWN, hasRole ? Reason.ROLE_CONFLICT : Reason.NEIGHBOR_UNLISTED);
             }
             if (!hasRole && result.rampCheck != committedRampCheck) {
                 result.rampCheck = Verdict.UNKNOWN;
+                result.leakProven = false;
             }
         }
         if (hopCount < result.hopCount
@@ -86,8 +82,9 @@ public final class VerdictRules {
         for (int hop = 0; hop < result.hopCount && result.leakProven; hop++) {
             int code = result.hopCodes[hop] | result.getAspaCode(hop);
             boolean isOwnHop = hop == result.hopCount - 1 && role != Role.OBSERVER;
-            boolean mayDescend =
-                    extendsRamp(code >> RECEIVER_SHIFT & 3, !isOwnHop) || (isOwnHop && role == Role.PROVIDER);
+            boolean mayDescend = (isOwnHop && role != Role.UNSPECIFIED)
+                    ? role == Role.PROVIDER
+                    : extendsRamp(code >> RECEIVER_SHIFT & 3, !isOwnHop);
             boolean isLeak = hasLeftUpRamp && !mayDescend;
             if (isLeak) {
                 leakHops.add(hop);
@@ -116,7 +113,7 @@ public final class VerdictRules {
         for (int end : refusedEnds) {
             codes[end / 2] |= (byte) (Answer.NOT_PROVIDER.ordinal() << (end % 2 * RECEIVER_SHIFT));
         }
-        boolean isDownstream = selectsDownstream(role, neighborRelation);
+        boolean isDownstream = isStatedDownstream(role, neighborRelation);
         int upHopCount = countUpHops(codes, hopCount, true);
         int lastNonDownHop = hopCount - 1;
         while (lastNonDownHop >= 0 && extendsRamp(codes[lastNonDownHop] >> RECEIVER_SHIFT & 3, true)) {

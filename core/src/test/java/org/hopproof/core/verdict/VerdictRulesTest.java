@@ -7,6 +7,7 @@ import static org.hopproof.core.verdict.Answer.PEER;
 import static org.hopproof.core.verdict.Answer.PROVIDER;
 
 import java.util.Arrays;
+import java.util.EnumSet;
 import org.hopproof.core.path.Role;
 import org.hopproof.core.policy.Relation;
 import org.junit.jupiter.api.Test;
@@ -86,12 +87,35 @@ class VerdictRulesTest {
     }
 
     @Test
-    void leakIsProvenOnlyUnderEveryProcedureThatCouldBeSelected() {
+    void statedRoleAloneSelectsTheProcedureOfLeakProven() {
         Answer[] downHop = {NOT_PROVIDER, PROVIDER};
 
-        assertThat(decide(downHop, false, Role.CUSTOMER).leakProven).isTrue();
-        assertThat(decide(downHop, true, Role.CUSTOMER).leakProven).isFalse();
-        assertThat(decide(downHop, false, Role.PROVIDER).leakProven).isFalse();
+        for (Role role : EnumSet.complementOf(EnumSet.of(Role.UNSPECIFIED))) {
+            for (Relation relation : Relation.values()) {
+                assertThat(decide(downHop, relation, role).leakProven)
+                        .as("role %s, relation %s", role, relation)
+                        .isEqualTo(role != Role.PROVIDER && role != Role.OBSERVER);
+            }
+        }
+    }
+
+    @Test
+    void providerLeaksOnASessionWithAnotherRole() {
+        result.reset(2);
+        result.setHop(0, HopType.PEER, PEER, 1, PEER, 1);
+        result.setHop(1, HopType.DOWN, NONE, 0, PROVIDER, 1);
+        VerdictRules.decidePath(result, 1, Relation.PROVIDER, Role.ROUTE_SERVER, Reason.NONE);
+
+        assertThat(result.reason).isEqualTo(Reason.ROLE_CONFLICT);
+        assertThat(VerdictRules.findLeakHops(result, Role.ROUTE_SERVER)).containsExactly(1);
+    }
+
+    @Test
+    void statedRoleAloneSelectsTheProcedureOfBlockedEnds() {
+        decide(new Answer[] {NONE, PROVIDER}, Relation.PROVIDER, Role.PEER);
+
+        assertThat(VerdictRules.findBlockedEnds(result, 1, Relation.PROVIDER, Role.PEER, end -> true))
+                .containsExactly(0);
     }
 
     @Test

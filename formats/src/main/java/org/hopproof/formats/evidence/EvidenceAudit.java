@@ -229,7 +229,9 @@ public final class EvidenceAudit {
         ProvenResult proven = new ProvenResult(result, path, provenEnds);
         String unchecked = null;
         if (result.hasAspaAnswers) {
-            unchecked = "its public ASPA records, and that their networks were not members";
+            unchecked = "its public ASPA records, and that their networks had no commitment";
+        } else if (result.leakProven && proven.dependsOnStatedRole()) {
+            unchecked = "the stated neighbor_role, without which the verifier's commitment allows the path";
         } else if (!proven.confirmsStatement(result)) {
             unchecked = hasOwnProof
                     ? "its answers without a proof"
@@ -281,6 +283,11 @@ public final class EvidenceAudit {
                 recomputed.reason = stated.reason;
             }
             derived.add(describeVerdict(recomputed, statesLeakProven));
+            if (ProvenResult.dependsOnStatedRole(recomputed, path.getHopCount(), relation)) {
+                // Releases up to 0.4.0 state no such leak.
+                recomputed.leakProven = false;
+                derived.add(describeVerdict(recomputed, statesLeakProven));
+            }
         }
         require(derived.contains(expected), "it states " + expected + ", but its citations give " + derived.get(0));
     }

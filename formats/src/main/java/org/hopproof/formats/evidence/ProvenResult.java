@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
 final class ProvenResult {
     private final Result result = new Result();
     private final Role role;
+    private final boolean dependsOnStatedRole;
 
     /** @param provenEnds the ends with a checked proof, indexed as in {@link NormalizedPath} */
     ProvenResult(Result stated, NormalizedPath path, BitSet provenEnds) {
@@ -49,6 +50,25 @@ final class ProvenResult {
         if (result.verdict == Verdict.UNKNOWN) {
             result.reason = reason;
         }
+        dependsOnStatedRole = dependsOnStatedRole(result, hopCount, relation);
+        result.leakProven &= !dependsOnStatedRole;
+    }
+
+    /**
+     * Returns whether {@code decided} has a leak only under its stated role, and none under the procedure that {@code
+     * relation} selects. No proof covers a role, so an edit of that field could accuse any provider of the verifier.
+     */
+    static boolean dependsOnStatedRole(Result decided, int hopCount, Relation relation) {
+        if (!decided.leakProven || relation != Relation.PROVIDER) {
+            return false;
+        }
+        Result committed = decided.copy();
+        VerdictRules.decidePath(committed, hopCount, relation, Role.PROVIDER, decided.reason);
+        return !committed.leakProven;
+    }
+
+    boolean dependsOnStatedRole() {
+        return dependsOnStatedRole;
     }
 
     boolean confirmsStatement(Result stated) {

@@ -144,7 +144,10 @@ public final class ResultText {
             return Asn.format(poisoner) + " occurs twice in the path, so it probably inserted the ASNs in between (path"
                     + " poisoning); the resulting path has a valley";
         }
-        String target = describeNeighbor(result.getHopType(hop), HopType.UP) + Asn.format(result.asns[hop + 1]);
+        // A leak hop that descends is the verifier's own, on a session whose role selects the upstream procedure.
+        String target = result.getHopType(hop) == HopType.DOWN
+                ? Asn.format(result.asns[hop + 1]) + " on a session with the role " + Labels.format(statedRole)
+                : describeNeighbor(result.getHopType(hop), HopType.UP) + Asn.format(result.asns[hop + 1]);
         int entryHop = findEntryHop(result, hop);
         String source = describeNeighbor(result.getHopType(entryHop), HopType.DOWN) + Asn.format(result.asns[entryHop]);
         String leaker = Asn.format(result.asns[hop]);

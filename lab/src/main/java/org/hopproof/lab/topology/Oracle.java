@@ -104,7 +104,7 @@ public final class Oracle {
     /**
      * Checks a result against the policies of the epochs that it cites, whether or not they are current. Each citation
      * must be true in its epoch, a network must be cited in one epoch only, and a decided verdict and {@code leakProven}
-     * must follow from the citations. Public ASPA records are taken as cited, and for non-members only.
+     * must follow from the citations. Public ASPA records are taken as cited, and only for networks without a commitment.
      *
      * @return a description of the first error, or null
      */
@@ -279,12 +279,14 @@ public final class Oracle {
         return isAmbiguous && verdict != matchHops(hopCount, answers, !isFromProvider) ? Verdict.UNKNOWN : verdict;
     }
 
-    /** Returns whether the verifier's commitment or the stated role allows the route to have come down to it. */
+    /** Returns whether the stated role, or without one the verifier's commitment, allows the downstream procedure. */
     private static boolean mayDescend(Role role, @Nullable Policy verifierPolicy, int neighbor) {
-        return role == Role.OBSERVER
-                || role == Role.PROVIDER
-                || (verifierPolicy != null && getTrueAnswer(verifierPolicy, neighbor) == Answer.PROVIDER)
-                || (role == Role.UNSPECIFIED && (verifierPolicy == null || !isListed(verifierPolicy, neighbor)));
+        if (role != Role.UNSPECIFIED) {
+            return role == Role.OBSERVER || role == Role.PROVIDER;
+        }
+        return verifierPolicy == null
+                || !isListed(verifierPolicy, neighbor)
+                || getTrueAnswer(verifierPolicy, neighbor) == Answer.PROVIDER;
     }
 
     private static boolean isListed(Policy policy, int neighbor) {

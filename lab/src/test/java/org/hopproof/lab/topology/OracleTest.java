@@ -73,6 +73,14 @@ class OracleTest {
     }
 
     @Test
+    void statedRoleAloneDecidesWhetherALeakIsExpected() {
+        assertThat(ORACLE.isLeakExpected(5, Update.of(Role.PEER, 2, 1, 4))).isTrue();
+        assertThat(ORACLE.isLeakExpected(5, Update.of(Role.UNSPECIFIED, 2, 1, 4)))
+                .isFalse();
+        assertThat(ORACLE.isLeakExpected(6, Update.of(Role.PROVIDER, 2, 1, 4))).isFalse();
+    }
+
+    @Test
     void followsReplacedPolicy() {
         Update update = Update.of(Role.PEER, 2, 3);
         assertThat(ORACLE.getExpectedVerdict(6, update)).isEqualTo(Verdict.VALID);

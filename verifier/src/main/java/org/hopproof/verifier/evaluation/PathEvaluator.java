@@ -217,10 +217,10 @@ final class PathEvaluator {
         }
     }
 
-    /** A member speaks for itself, even when it is silent. */
+    /** The commitment of {@code asn} replaces its public record, even while its node does not answer. */
     private Answer findAspaAnswer(AspaRecords records, int asn, int subject) {
         int index = log.getDirectory().findIndex(asn);
-        return index >= 0 && log.getDirectory().isMember(index) ? Answer.NONE : records.getAnswer(asn, subject);
+        return index >= 0 && log.getDirectory().getEpoch(index) != 0 ? Answer.NONE : records.getAnswer(asn, subject);
     }
 
     private boolean setUnproven(PathSource source, Reason reason) {
