@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.netty.handler.codec.http.HttpMethod;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -148,12 +149,23 @@ class BudgetCommandsTest {
     @Test
     void setChangesOnlyTheNamedLimits() throws IOException {
         runCommand(0, "budget set --disclosure-limit 5 --public-threshold 0");
-        assertThat(runForReport("budget set --guess-limit 4").settings()).isEqualTo(new BudgetSettings(4, 16, 0, 5));
+        assertThat(runForReport("budget set --guess-limit 4").settings()).isEqualTo(new BudgetSettings(4, 16, 5));
         assertThat(runForReport("budget set --disclosure-limit none").settings().disclosureLimit())
                 .isNull();
         assertThat(runForReport("budget set --open-peerings true").settings().openPeerings())
                 .isTrue();
         assertThat(runForReport("budget set --from-config").settings()).isEqualTo(BudgetSettings.DEFAULT);
+    }
+
+    @Test
+    void removedSettingIsAcceptedAndReportedAsZero() throws IOException {
+        ApiClient operator = new ApiClient(federation.getProfiles().get(0));
+        JsonNode report = operator.send(
+                HttpMethod.PUT, "budget/settings", Map.of("guess_limit", 8, "public_threshold", 1000), JsonNode.class);
+        assertThat(report.path("settings").toString()).contains("\"guess_limit\":8", "\"public_threshold\":0");
+        assertThat(report.path("public_subject_count")).hasToString("0");
+        assertThat(runCommand(0, "budget set --from-config --json"))
+                .contains("\"public_threshold\":0", "\"public_subject_count\":0");
     }
 
     @Test

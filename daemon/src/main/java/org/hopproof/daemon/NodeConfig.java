@@ -24,6 +24,7 @@ import org.hopproof.prover.budget.BudgetSettings;
 import org.hopproof.router.bgp.BgpSettings;
 import org.hopproof.router.bmp.BmpSettings;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
 
 /**
  * A host's configuration file (TOML). It holds no secret: keys, credentials and policies are in the data directory.
@@ -96,6 +97,9 @@ public final class NodeConfig {
         if (Files.readString(file).replace("\uFEFF", "").isBlank()) {
             // A failed write leaves such a file, and the defaults would drop its privacy limits.
             throw new BadInputException(file + " is empty; restore it, or write 'version = 1' for the defaults");
+        }
+        if (Json.readFile(Json.TOML, file, JsonNode.class).path("budget").has(BudgetSettings.REMOVED_SETTING)) {
+            LoggerFactory.getLogger(NodeConfig.class).warn("{}: {}", file, BudgetSettings.REMOVED_SETTING_WARNING);
         }
         config.baseDirectory = requireNonNull(file.toAbsolutePath().getParent());
         config.checkValues(file.toString());

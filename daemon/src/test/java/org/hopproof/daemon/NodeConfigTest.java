@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.hopproof.core.BadInputException;
+import org.hopproof.prover.budget.BudgetSettings;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -42,6 +43,12 @@ class NodeConfigTest {
                         .hasMessageContaining(key.replace(".", ": ") + ": ");
             }
         }
+    }
+
+    @Test
+    void ignoresTheRemovedPublicThreshold() throws IOException {
+        assertThat(loadText("budget.public_threshold = 1000\nbudget.guess_limit = 8").budget)
+                .isEqualTo(new BudgetSettings(8, 16, null));
     }
 
     @Test

@@ -53,7 +53,7 @@ class LabCommandsTest {
                     "--log-replicas=1",
                     "--guess-limit=3",
                     "--host-setting=warm_up_seconds=0",
-                    "--host-setting=budget.public_threshold=7",
+                    "--host-setting=budget.querier_guess_limit=7",
                     "--jvm-option=-XX:TieredStopAtLevel=1",
                     "--jvm-option=-XX:ActiveProcessorCount=2");
             assertThat(processes.findValuesAsText("kind")).containsExactly("host", "host", "log", "relay", "relay");
@@ -64,7 +64,7 @@ class LabCommandsTest {
             assertThat(runLabCommand("status", "--as=AS64501").findValuesAsText("name"))
                     .containsExactly("host-1");
             assertThat(Files.readString(directory.resolve("host-1/node.toml")))
-                    .contains("budget.guess_limit = 3", "budget.public_threshold = 7");
+                    .contains("budget.guess_limit = 3", "budget.querier_guess_limit = 7");
 
             assertStateAfter("pause", "host-1", "paused");
             assertStateAfter("resume", "host-1", "running");

@@ -38,7 +38,7 @@ import org.junit.jupiter.api.Test;
 
 /** Sets every kind of a network's state, and compares it after a rejoin, a move and a revocation of all secrets. */
 class CarriedStateTest extends StandbyTestBase {
-    private static final BudgetSettings LIMITS = new BudgetSettings(96, 24, 7, 40);
+    private static final BudgetSettings LIMITS = new BudgetSettings(96, 24, 40);
 
     /** Every field of these types is compared unless a test names it, so a new one must be carried too. */
     private record State(

@@ -92,7 +92,7 @@ class ForgottenChargeTest extends StandbyTestBase {
         waitUntilProves(second, first.getProver(1).getPolicy());
         first.getProver(1)
                 .getBudget()
-                .setSettings(new BudgetSettings(96, 16, 1000, null))
+                .setSettings(new BudgetSettings(96, 16, null))
                 .join();
         second.stop();
         TestHost replacement = createStandby();

@@ -50,7 +50,7 @@ class MissingCommitmentTest extends StandbyTestBase {
     @Test
     void refusesADisclosureLimitThatCannotEndSealing() {
         sealWithoutStandby();
-        assertThatThrownBy(second.getProver(1).getBudget().setSettings(new BudgetSettings(32, 16, 1000, 2))::join)
+        assertThatThrownBy(second.getProver(1).getBudget().setSettings(new BudgetSettings(32, 16, 2))::join)
                 .hasMessageContaining("Nothing has changed");
     }
 

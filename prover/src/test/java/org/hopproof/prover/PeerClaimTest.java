@@ -108,7 +108,7 @@ class PeerClaimTest extends ProverTestBase {
     @Test
     void opensWithoutATokenOnlyIfBothEndsSetOpenPeerings() throws IOException {
         TestHost host = fixture.startHost(withPeers(1, 2), withPeers(2, 1));
-        BudgetSettings open = BudgetSettings.of(null, null, null, null, true);
+        BudgetSettings open = BudgetSettings.of(null, null, null, true);
         host.getProver(1).getBudget().setSettings(open).join();
         Reply share = host.sendQuestion(1, 2);
         Reply withheld = host.sendQuestion(2, 1);

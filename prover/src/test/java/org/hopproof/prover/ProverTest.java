@@ -229,7 +229,7 @@ class ProverTest extends ProverTestBase {
     void providerClaimIsFreeAndStaysSuspendedUntilItIsReset() throws IOException {
         TestHost host = fixture.startHost(withProviders(1, 2, 900));
         Prover prover = host.getProver(1);
-        prover.getBudget().setSettings(new BudgetSettings(0, 1, 0, 0)).join();
+        prover.getBudget().setSettings(new BudgetSettings(0, 1, 0)).join();
         assertThat(fixture.verifyReply(host.sendQuestion(1, 1))).isFalse();
         assertThatThrownBy(prover.resetProviderClaim()::join).hasMessageContaining("AS900");
         fixture.log.listAsns(900);

@@ -15,18 +15,18 @@ import org.junit.jupiter.api.Test;
 class RevokeAllLimitsTest extends ProverTestBase {
     @Test
     void keepsTheConfiguredLimits() throws IOException {
-        TestHost host = startHost(new BudgetSettings(32, 12, 0, 2));
-        assertThat(revokeAll(host)).isEqualTo(new BudgetSettings(0, 12, 0, 2));
+        TestHost host = startHost(new BudgetSettings(32, 12, 2));
+        assertThat(revokeAll(host)).isEqualTo(new BudgetSettings(0, 12, 2));
     }
 
     @Test
     void keepsAnOverrideOfTheConfiguredLimits() throws IOException {
-        TestHost host = startHost(new BudgetSettings(32, 12, 0, 2));
+        TestHost host = startHost(new BudgetSettings(32, 12, 2));
         host.getProver(1)
                 .getBudget()
-                .setSettings(new BudgetSettings(8, 4, 5, null, true))
+                .setSettings(new BudgetSettings(8, 4, null, true))
                 .join();
-        assertThat(revokeAll(host)).isEqualTo(new BudgetSettings(0, 4, 5, null, true));
+        assertThat(revokeAll(host)).isEqualTo(new BudgetSettings(0, 4, null, true));
     }
 
     private TestHost startHost(BudgetSettings settings) throws IOException {

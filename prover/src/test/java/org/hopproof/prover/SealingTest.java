@@ -294,7 +294,7 @@ class SealingTest extends ProverTestBase implements BundlePublisher {
 
     @Test
     void disclosureLimitEndsSealingBeforeItIsAcknowledged() throws IOException {
-        prover.getBudget().setSettings(new BudgetSettings(32, 16, 1000, 2)).join();
+        prover.getBudget().setSettings(new BudgetSettings(32, 16, 2)).join();
         assertThat(buildBundle().getEntryCount()).isZero();
         assertThat(host.group.getSealingStatus(prover).suspendedBy()).isEqualTo("disclosure_limit");
         prover.getBudget().setSettings(null).join();

@@ -9,7 +9,6 @@ import java.util.stream.Collectors;
 import org.hopproof.core.BadInputException;
 import org.hopproof.core.path.Asn;
 import org.hopproof.http.api.ApiClient;
-import org.hopproof.net.Json;
 import org.hopproof.prover.budget.BudgetReport;
 import org.hopproof.prover.budget.BudgetSettings;
 import org.jspecify.annotations.Nullable;
@@ -40,9 +39,7 @@ public final class BudgetCommand {
         sendRequest(options, HttpMethod.GET, "budget", null);
     }
 
-    @Command(
-            name = "reset",
-            description = "Refills the limits and forgets disclosures and public links. Blocks and paid subjects stay.")
+    @Command(name = "reset", description = "Refills the limits and forgets disclosures. Blocks and paid subjects stay.")
     void resetBudget(@Mixin RequestOptions options) throws IOException {
         sendRequest(options, HttpMethod.POST, "budget/reset", null);
     }
@@ -73,6 +70,9 @@ public final class BudgetCommand {
             sendRequest(options, HttpMethod.DELETE, "budget/settings", null);
             return;
         }
+        if (settings.hasRemovedSetting()) {
+            spec.commandLine().getErr().println("warning: " + BudgetSettings.REMOVED_SETTING_WARNING);
+        }
         ApiClient client = options.target.createClient();
         BudgetSettings current = client.get("budget", BudgetReport.class).settings();
         sendRequest(options, HttpMethod.PUT, "budget/settings", settings.applyTo(current));
@@ -90,7 +90,7 @@ public final class BudgetCommand {
         }
         PrintWriter output = spec.commandLine().getOut();
         if (options.isJson) {
-            output.println(Json.MAPPER.writeValueAsString(report));
+            output.println(report.toJson());
         } else {
             printReport(report, output);
         }
@@ -109,9 +109,6 @@ public final class BudgetCommand {
                 + (settings.disclosureLimit() == null
                         ? "none"
                         : settings.disclosureLimit() + ", of which " + report.disclosedCount() + " spent"));
-        output.printf(
-                "  public subjects    %d (public_threshold %d)%n",
-                report.publicSubjectCount(), settings.publicThreshold());
         output.println("  open_peerings      " + settings.openPeerings());
         output.println("  refused questions  " + report.refusedCount() + " since the node started");
         output.println("  blocked queriers   " + formatAsns(report.blockedQueriers()));

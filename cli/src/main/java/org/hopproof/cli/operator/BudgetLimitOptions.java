@@ -18,10 +18,7 @@ public final class BudgetLimitOptions {
     @Option(names = "--querier-guess-limit", paramLabel = "N", description = "The same for one querier.")
     private @Nullable Integer querierGuessLimit;
 
-    @Option(
-            names = "--public-threshold",
-            paramLabel = "N",
-            description = "Distinct queriers after which a provider is exempt from both limits. 0 exempts none.")
+    @Option(names = "--public-threshold", hidden = true)
     private @Nullable Integer publicThreshold;
 
     @Option(
@@ -45,11 +42,14 @@ public final class BudgetLimitOptions {
                 || openPeerings != null;
     }
 
+    boolean hasRemovedSetting() {
+        return publicThreshold != null;
+    }
+
     public BudgetSettings applyTo(BudgetSettings current) {
         return new BudgetSettings(
                 Objects.requireNonNullElse(guessLimit, current.guessLimit()),
                 Objects.requireNonNullElse(querierGuessLimit, current.querierGuessLimit()),
-                Objects.requireNonNullElse(publicThreshold, current.publicThreshold()),
                 disclosureLimit == null ? current.disclosureLimit() : parseDisclosureLimit(disclosureLimit),
                 Objects.requireNonNullElse(openPeerings, current.openPeerings()));
     }

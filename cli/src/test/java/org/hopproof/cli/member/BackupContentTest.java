@@ -51,7 +51,7 @@ class BackupContentTest extends RestoreTestBase {
 
     @Test
     void aBackupOfOneNetworkCarriesItsEnforcementAndLimits() throws IOException {
-        BudgetSettings limits = new BudgetSettings(32, 16, 0, 2);
+        BudgetSettings limits = new BudgetSettings(32, 16, 2);
         configureLimits(nodeDirectory, limits);
         changeEnforcement(nodeDirectory);
         Path target = addToAnotherHost();
@@ -92,12 +92,12 @@ class BackupContentTest extends RestoreTestBase {
     void replacingAnOldDiskKeepsTheStricterOfEachLimit() throws IOException {
         Path oldDisk = root.resolve("old");
         FileTrees.copySecret(nodeDirectory, oldDisk);
-        configureLimits(oldDisk, new BudgetSettings(32, 12, 1000, null, true));
-        configureLimits(nodeDirectory, new BudgetSettings(0, 16, 0, 2));
+        configureLimits(oldDisk, new BudgetSettings(32, 12, null, true));
+        configureLimits(nodeDirectory, new BudgetSettings(0, 16, 2));
         saveBackup();
 
         restoreBackup(oldDisk, "--replace");
-        assertThat(NodeConfig.load(getConfig(oldDisk)).budget).isEqualTo(new BudgetSettings(0, 12, 0, 2));
+        assertThat(NodeConfig.load(getConfig(oldDisk)).budget).isEqualTo(new BudgetSettings(0, 12, 2));
     }
 
     /** Without that key, the move would stop the standbys and not fetch their last changes. */

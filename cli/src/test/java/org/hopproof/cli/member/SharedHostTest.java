@@ -24,7 +24,7 @@ class SharedHostTest extends RestoreTestBase {
 
     @Test
     void aNewerBackupOfOneNetworkKeepsItsLimitsAndLeavesThoseOfTheHost() throws IOException {
-        BudgetSettings limits = new BudgetSettings(0, 16, 0, 2);
+        BudgetSettings limits = new BudgetSettings(0, 16, 2);
         configureLimits(nodeDirectory, limits);
         Path target = addToAnotherHost();
         runCommand(new MoveCommand(), "--config", getConfig(target), "--as", "4200000000");

@@ -1,7 +1,6 @@
 package org.hopproof.http.api;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.netty.handler.codec.http.HttpMethod;
 import java.io.IOException;
 import java.time.Duration;
@@ -9,7 +8,6 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.hopproof.core.BadInputException;
 import org.hopproof.formats.text.JsonValues;
-import org.hopproof.net.Json;
 import org.hopproof.prover.Prover;
 import org.hopproof.prover.budget.Budget;
 import org.hopproof.prover.budget.BudgetSettings;
@@ -38,7 +36,7 @@ final class BudgetEndpoints {
                         HttpMethod.GET,
                         "budget",
                         Access.OPERATOR,
-                        request -> getBudget(request).createReport()),
+                        request -> getBudget(request).createReport().toJson()),
                 createChange(HttpMethod.POST, "budget/reset", (budget, request) -> budget.reset()),
                 createChange(
                         HttpMethod.POST,
@@ -66,8 +64,8 @@ final class BudgetEndpoints {
         return new Endpoint(method, path, Access.OPERATOR, request -> {
             Budget budget = getBudget(request);
             return change.apply(budget, request)
-                    .thenApplyAsync(ignored -> Json.MAPPER
-                            .<ObjectNode>valueToTree(budget.createReport())
+                    .thenApplyAsync(ignored -> budget.createReport()
+                            .toJson()
                             .put("replicated", getProver(request).isReplicated()));
         });
     }

@@ -734,7 +734,7 @@ components:
       properties:
         guess_limit: {type: integer, minimum: 0}
         querier_guess_limit: {type: integer, minimum: 1}
-        public_threshold: {type: integer, minimum: 0}
+        public_threshold: {type: integer, minimum: 0, deprecated: true, description: Ignored in a request and 0 in a response}
         disclosure_limit: {type: integer, nullable: true}
         open_peerings: {type: boolean}
     Budget:
@@ -748,7 +748,7 @@ components:
         spent_guess_count: {type: integer}
         effective_guess_limit: {type: integer}
         disclosed_count: {type: integer}
-        public_subject_count: {type: integer}
+        public_subject_count: {type: integer, deprecated: true, description: Always 0}
         refused_count: {type: integer, format: int64}
         blocked_queriers: {$ref: "#/components/schemas/Asns"}
         queriers:

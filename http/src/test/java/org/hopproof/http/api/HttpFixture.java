@@ -58,7 +58,7 @@ final class HttpFixture implements AutoCloseable {
     static final Address FREE_PORT = new Address("127.0.0.1", 0);
 
     /** Lets a path across the peering be decided without its link token. */
-    private static final BudgetSettings OPEN_PEERINGS = new BudgetSettings(32, 16, 1000, null, true);
+    private static final BudgetSettings OPEN_PEERINGS = new BudgetSettings(32, 16, null, true);
 
     private static final int[] NONE = {};
     private static final HttpClient CLIENT =

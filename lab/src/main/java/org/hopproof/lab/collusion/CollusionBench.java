@@ -15,6 +15,7 @@ import org.hopproof.lab.collusion.CollusionReport.LoopedRoute;
 import org.hopproof.lab.collusion.CollusionReport.Mapping;
 import org.hopproof.lab.collusion.CollusionReport.Outcome;
 import org.hopproof.lab.collusion.CollusionReport.Privacy;
+import org.hopproof.lab.collusion.CollusionReport.Sweep;
 import org.hopproof.lab.collusion.CollusionReport.Timing;
 import org.hopproof.lab.collusion.Provers.LinkQuery;
 import org.hopproof.lab.topology.Topology;
@@ -71,15 +72,21 @@ public final class CollusionBench {
         InferenceExperiments experiments = new InferenceExperiments(testbed, provers);
         List<Mapping> mappings = mapLinks("product", experiments);
         LoopedRoute loopedRoute = experiments.sendLoopedRoute();
+        progress.accept("Asking one network about every member");
+        Sweep sweep = experiments.sweepSubjects();
         progress.accept("Comparing reply latencies");
         List<Timing> timings = new TimingExperiment(testbed).compareLatencies();
         progress.accept("Spending every budget");
         LockOut lockOut = new LockOutExperiment(testbed, traffic).measureService();
         progress.accept("Changing policies");
-        Privacy product = new Privacy("product", mappings, experiments.watchPolicyChanges(), loopedRoute);
+        Privacy product = new Privacy("product", mappings, experiments.watchPolicyChanges(), loopedRoute, sweep);
         InferenceExperiments flawed = new InferenceExperiments(testbed, new FlawedProvers(testbed));
         Privacy control = new Privacy(
-                "control", mapLinks("control", flawed), flawed.watchPolicyChanges(), flawed.sendLoopedRoute());
+                "control",
+                mapLinks("control", flawed),
+                flawed.watchPolicyChanges(),
+                flawed.sendLoopedRoute(),
+                flawed.sweepSubjects());
 
         violations.addAll(findViolations(product));
         checkControl(control);
@@ -125,6 +132,10 @@ public final class CollusionBench {
             checkInference(mapping.peerings(), "", "peerings, by " + mapping.colluderCount() + " colluders", found);
         }
         checkInference(privacy.policyChanges(), " over time", "changed peers", found);
+        long foundCount = privacy.sweep().providersFound().count();
+        if (foundCount > 0) {
+            found.add("G3 in a sweep: one querier found " + foundCount + " providers past its limit");
+        }
         LoopedRoute route = privacy.loopedRoute();
         if (route.firstPercent() > MAX_ROUTE_COST_PERCENT) {
             found.add("G5: one looped route spent " + route.firstPercent() + "% of a budget");
@@ -148,7 +159,8 @@ public final class CollusionBench {
     /** A check that the control passes shows nothing. */
     private void checkControl(Privacy control) {
         List<String> found = findViolations(control);
-        for (String check : List.of("G1", "G2", "G1 over time", "G2 over time", "G5", "G5 after a reset")) {
+        for (String check :
+                List.of("G1", "G2", "G1 over time", "G2 over time", "G3 in a sweep", "G5", "G5 after a reset")) {
             if (found.stream().noneMatch(violation -> violation.startsWith(check + ":"))) {
                 violations.add("the control passed the check " + check + "; the experiment is too weak");
             }

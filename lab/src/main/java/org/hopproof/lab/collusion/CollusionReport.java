@@ -58,7 +58,11 @@ public record CollusionReport(
     }
 
     /** What coalitions learned from one kind of provers. */
-    public record Privacy(String name, List<Mapping> mappings, Inference policyChanges, LoopedRoute loopedRoute) {}
+    public record Privacy(
+            String name, List<Mapping> mappings, Inference policyChanges, LoopedRoute loopedRoute, Sweep sweep) {}
+
+    /** One querier's questions to one network about every member, after {@code verifierCount} asked about its providers. */
+    public record Sweep(int verifierCount, Share wrongGuessesAnswered, Share providersFound) {}
 
     /** Links that are neither a coalition's own nor on its routes. */
     public record Mapping(int colluderCount, Inference peerings, Share providersConfirmed) {}

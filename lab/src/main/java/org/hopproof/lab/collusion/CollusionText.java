@@ -26,6 +26,7 @@ public final class CollusionText {
         text.addMappings();
         text.addPolicyChanges();
         text.addLoopedRoutes();
+        text.addSweeps();
         text.addTimings();
         text.addService();
         text.addBundles();
@@ -102,6 +103,18 @@ public final class CollusionText {
                                 system.name(),
                                 system.loopedRoute().firstPercent() + "%",
                                 system.loopedRoute().repeatedPercent() + "%")));
+    }
+
+    private void addSweeps() {
+        addTable(
+                "One querier asks one network about every member, and last about its providers",
+                List.of("provers", "earlier queriers", "wrong guesses answered", "providers found"),
+                streamSystems()
+                        .map(system -> List.of(
+                                system.name(),
+                                system.sweep().verifierCount(),
+                                formatShare(system.sweep().wrongGuessesAnswered()),
+                                formatShare(system.sweep().providersFound()))));
     }
 
     private void addTimings() {

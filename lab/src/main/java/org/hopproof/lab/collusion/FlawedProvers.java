@@ -14,7 +14,8 @@ import org.hopproof.lab.collusion.Provers.Observation;
 
 /**
  * The control: a model of the budget of format version 1, which every experiment must defeat. Each non-neighbor is
- * charged and forgotten at a reset, two answers prove a peering, and a verifier asks about every hop of a path.
+ * charged and forgotten at a reset, two answers prove a peering, a provider about which many members
+ * have asked is exempt from the limits, and a verifier asks about every hop of a path.
  */
 final class FlawedProvers implements Provers {
     private static final int GUESS_LIMIT = 32;
@@ -23,6 +24,7 @@ final class FlawedProvers implements Provers {
     private static final class Account {
         final Map<Integer, Integer> queriersBySubject = new HashMap<>();
         final Set<Integer> addedPeers = new HashSet<>();
+        final Set<Integer> exemptProviders = new HashSet<>();
     }
 
     private final Testbed testbed;
@@ -42,7 +44,9 @@ final class FlawedProvers implements Provers {
                 .filter(querier -> querier == question.querier())
                 .count();
         Relation relation = testbed.getPolicy(question.prover()).getRelation(question.subject());
-        if (account.queriersBySubject.size() >= GUESS_LIMIT || querierGuessCount >= QUERIER_GUESS_LIMIT) {
+        if (account.exemptProviders.contains(question.subject())) {
+            return Observation.PROVIDER;
+        } else if (account.queriersBySubject.size() >= GUESS_LIMIT || querierGuessCount >= QUERIER_GUESS_LIMIT) {
             return Observation.REFUSED;
         } else if (relation == Relation.PROVIDER) {
             return Observation.PROVIDER;
@@ -68,6 +72,18 @@ final class FlawedProvers implements Provers {
                 first == Observation.FREE
                         && second == Observation.FREE
                         && policy.getRelation(query.subject()) == Relation.PEER);
+    }
+
+    @Override
+    public int countAnswers(int querier, int prover, int[] subjects) {
+        return (int) IntStream.of(subjects)
+                .filter(subject -> answerQuestion(new LinkQuery(querier, prover, subject)) != Observation.REFUSED)
+                .count();
+    }
+
+    @Override
+    public void verifyProviderLinks(int customer, int[] verifiers) {
+        IntStream.of(testbed.getPolicy(customer).providers()).forEach(getAccount(customer).exemptProviders::add);
     }
 
     /** The removed peer stays free, as it does for 30 days. */

@@ -9,10 +9,12 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.hopproof.core.policy.Policy;
+import org.hopproof.core.policy.Relation;
 import org.hopproof.lab.collusion.CollusionReport.Inference;
 import org.hopproof.lab.collusion.CollusionReport.LoopedRoute;
 import org.hopproof.lab.collusion.CollusionReport.Mapping;
 import org.hopproof.lab.collusion.CollusionReport.Share;
+import org.hopproof.lab.collusion.CollusionReport.Sweep;
 import org.hopproof.lab.collusion.Provers.LinkObservation;
 import org.hopproof.lab.collusion.Provers.LinkQuery;
 import org.hopproof.lab.collusion.Provers.Observation;
@@ -24,6 +26,7 @@ final class InferenceExperiments {
     private static final int WRONG_SUSPICIONS_PER_CHANGE = 4;
     private static final int LOOPED_PATH_LENGTH = 50;
     private static final int LOOPED_ROUTE_VERIFIER_COUNT = 5;
+    private static final int MAX_SWEEP_VERIFIER_COUNT = 2_000;
 
     private final Testbed testbed;
     private final Provers provers;
@@ -112,6 +115,33 @@ final class InferenceExperiments {
                     List.of(before.get(index).proverEnd(), after.get(index).proverEnd()));
         }
         return score.computeInference();
+    }
+
+    /**
+     * Many members verify a network's provider links without tokens. One querier then asks it about every other member,
+     * and last about the providers. Refusals cost nothing, so an answer at that point lists a provider for free.
+     */
+    Sweep sweepSubjects() throws IOException {
+        Policy target = IntStream.of(testbed.members)
+                .mapToObj(testbed::getPolicy)
+                .filter(policy -> policy.providers().length > 1 && policy.customers().length == 0)
+                .findFirst()
+                .orElseThrow();
+        int[] verifiers = IntStream.of(testbed.members)
+                .limit(Math.min(MAX_SWEEP_VERIFIER_COUNT, testbed.maxColluderCount))
+                .toArray();
+        int[] otherSubjects = IntStream.of(testbed.members)
+                .filter(asn -> asn != target.asn() && target.getRelation(asn) != Relation.PROVIDER)
+                .toArray();
+        provers.resetBudget(target.asn());
+        provers.verifyProviderLinks(target.asn(), verifiers);
+        int wrongGuessCount = provers.countAnswers(testbed.getQuerier(0), target.asn(), otherSubjects);
+        int foundCount = provers.countAnswers(testbed.getQuerier(0), target.asn(), target.providers());
+        provers.resetBudget(target.asn());
+        return new Sweep(
+                verifiers.length,
+                new Share(wrongGuessCount, otherSubjects.length),
+                new Share(foundCount, target.providers().length));
     }
 
     /** Announces one path on which every third ASN is the hub, and again after a reset of the hub's budget. */

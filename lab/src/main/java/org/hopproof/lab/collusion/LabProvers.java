@@ -132,6 +132,31 @@ final class LabProvers implements Provers {
     }
 
     @Override
+    public int countAnswers(int querier, int prover, int[] subjects) {
+        List<Question> questions = IntStream.of(subjects)
+                .mapToObj(subject -> createQuestion(new LinkQuery(querier, prover, subject)))
+                .toList();
+        return (int) testbed.client.sendQuestions(questions, QuestionClient.DEFAULT_WINDOW).stream()
+                .filter(Reply::isAnswered)
+                .count();
+    }
+
+    @Override
+    public void verifyProviderLinks(int customer, int[] verifiers) {
+        for (int provider : testbed.getPolicy(customer).providers()) {
+            verifyPath(verifiers, provider, customer);
+        }
+    }
+
+    private void verifyPath(int[] verifiers, int... path) {
+        int[] indices = IntStream.of(verifiers).map(testbed.topology::findIndex).toArray();
+        traffic.sendUnchecked(new UpdatePlan(testbed.topology, indices, new int[indices.length], (index, update) -> {
+            update.role = Role.OBSERVER;
+            IntStream.of(path).forEach(update::addAsn);
+        }));
+    }
+
+    @Override
     public void replacePeer(int asn, int removedPeer, int addedPeer) throws IOException {
         testbed.createOperatorClient(asn)
                 .changePolicy(
@@ -148,11 +173,7 @@ final class LabProvers implements Provers {
     public RouteCost measureRouteCost(int target, int[] verifiers, int[] path, Set<Integer> paidSubjects)
             throws IOException {
         resetBudget(target);
-        int[] indices = IntStream.of(verifiers).map(testbed.topology::findIndex).toArray();
-        traffic.sendUnchecked(new UpdatePlan(testbed.topology, indices, new int[indices.length], (index, update) -> {
-            update.role = Role.OBSERVER;
-            IntStream.of(path).forEach(update::addAsn);
-        }));
+        verifyPath(verifiers, path);
         testbed.client.sendQuestions(
                 paidSubjects.stream()
                         .map(subject -> createQuestion(new LinkQuery(testbed.getQuerier(0), target, subject)))

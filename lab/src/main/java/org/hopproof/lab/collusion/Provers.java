@@ -26,6 +26,12 @@ interface Provers {
     /** Asks both ends of each suspected link about the other, without the link's tokens. */
     List<LinkObservation> queryBothEnds(List<LinkQuery> queries);
 
+    /** Asks {@code prover} about each of {@code subjects} without a token, and returns how many it answered. */
+    int countAnswers(int querier, int prover, int[] subjects);
+
+    /** Has each of {@code verifiers} verify a route without tokens over each provider link of {@code customer}. */
+    void verifyProviderLinks(int customer, int[] verifiers);
+
     void resetBudget(int asn) throws IOException;
 
     /** Replaces one peer of {@code asn} in a new epoch. */

@@ -33,7 +33,7 @@ final class TimingExperiment {
     /** Returns the comparisons for customers and peers, and then the control. */
     List<Timing> compareLatencies() throws IOException {
         // Once paid for, every non-neighbor of the samples is free.
-        BudgetSettings unlimited = new BudgetSettings(BudgetSettings.MAX_LIMIT, BudgetSettings.MAX_LIMIT, 0, null);
+        BudgetSettings unlimited = new BudgetSettings(BudgetSettings.MAX_LIMIT, BudgetSettings.MAX_LIMIT, null);
         testbed.createOperatorClient(testbed.hub.asn())
                 .send(HttpMethod.PUT, "budget/settings", unlimited, BudgetReport.class);
         testbed.client.sendQuestions(

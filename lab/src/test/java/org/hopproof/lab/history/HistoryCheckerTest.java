@@ -77,7 +77,7 @@ class HistoryCheckerTest {
                 update.addAsn(1);
             }
         };
-        history = new HistoryWriter(directory, TOPOLOGY, updates, 0, 4, 1, new BudgetSettings(16, 12, 0, null));
+        history = new HistoryWriter(directory, TOPOLOGY, updates, 0, 4, 1, new BudgetSettings(16, 12, null));
         history.writeEvent(new Event.ChargeableSubjects(
                 1,
                 LongStream.concat(LongStream.of(2), LongStream.range(100, 200)).toArray()));

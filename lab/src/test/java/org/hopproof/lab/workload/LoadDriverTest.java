@@ -239,7 +239,7 @@ class LoadDriverTest {
             daemon.getHost()
                     .findNode(asn)
                     .getBudget()
-                    .setSettings(new BudgetSettings(0, 1, 0, null))
+                    .setSettings(new BudgetSettings(0, 1, null))
                     .join();
         }
         Workload plain = new TestWorkload(2, Operation.VERIFY);

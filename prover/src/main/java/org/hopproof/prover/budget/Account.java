@@ -23,7 +23,6 @@ final class Account {
     /** Subjects that were paid for or were neighbors. None is ever removed, because a querier would see the change. */
     final AsnSet freeSubjects = new AsnSet();
 
-    final AsnSet publicSubjects = new AsnSet();
     final AsnSet disclosedSubjects = new AsnSet();
 
     /** The blocks of a version 1 ledger, until they are in the {@link BudgetState}. */
@@ -36,8 +35,6 @@ final class Account {
     final Int2LongMap refillEndMillis = new Int2LongOpenHashMap(0);
 
     final RecentCharges recentCharges = new RecentCharges();
-
-    private final Int2LongMap publicSinceMillis = new Int2LongOpenHashMap(0);
 
     /** The wall time of the last reset. */
     long resetMillis;
@@ -85,10 +82,7 @@ final class Account {
                 // A lost account copies the entries of other hosts, whose marks are not its own.
                 recentCharges.applyMark(entry, isLost ? null : guesses.get(entry.subject()));
             }
-            case PUBLIC -> {
-                publicSinceMillis.put(entry.subject(), entry.timeMillis());
-                publicSubjects.add(entry.subject());
-            }
+            case PUBLIC -> {}
             case DISCLOSURE -> disclosedSubjects.add(entry.subject());
             case BLOCK -> unmigratedBlocks.add(entry.querier());
             case UNBLOCK -> unmigratedBlocks.removeIf(querier -> querier == entry.querier());
@@ -99,8 +93,6 @@ final class Account {
         refillEndMillis.clear();
         guesses.clear();
         recentCharges.clear();
-        publicSinceMillis.clear();
-        publicSubjects.setElements();
         disclosedSubjects.setElements();
         share = share.withForfeitedParts(0);
     }
@@ -110,9 +102,6 @@ final class Account {
         refillEndMillis.values().removeIf((long endMillis) -> endMillis <= nowMillis);
         guesses.values().removeIf(guess -> nowMillis - guess.timeMillis() >= WINDOW_MILLIS);
         recentCharges.removeRefilledCharges(nowMillis);
-        if (publicSinceMillis.values().removeIf((long sinceMillis) -> nowMillis - sinceMillis >= WINDOW_MILLIS)) {
-            publicSubjects.setElements(publicSinceMillis.keySet().toIntArray());
-        }
     }
 
     /** Adds the entries that rebuild this account. */
@@ -128,8 +117,6 @@ final class Account {
         Arrays.stream(freeSubjects.toArray())
                 .filter(subject -> !guesses.containsKey(subject))
                 .forEach(subject -> entries.add(new LedgerEntry(EntryType.FREE_SUBJECT, asn, subject, 0, 0)));
-        publicSinceMillis.forEach(
-                (subject, sinceMillis) -> entries.add(new LedgerEntry(EntryType.PUBLIC, asn, subject, 0, sinceMillis)));
         Arrays.stream(disclosedSubjects.toArray())
                 .forEach(subject -> entries.add(new LedgerEntry(EntryType.DISCLOSURE, asn, subject, 0, 0)));
         Arrays.stream(unmigratedBlocks.toArray())

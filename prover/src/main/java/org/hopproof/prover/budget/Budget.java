@@ -19,8 +19,8 @@ import org.jspecify.annotations.Nullable;
  * One network's privacy budget on one of its hosts, shared by all queriers. Thread-safe; no method blocks on I/O, and
  * each future completes once its change is durable.
  *
- * <p>Whether a question is refused depends on its querier, its tokens, the public subjects and what is spent, and never
- * on the subject's relation. Whether it is charged can be observed, but three quarters of the non-neighbors are as free
+ * <p>Whether a question is refused depends on its querier, its tokens and what is spent, and never on the subject:
+ * refusals cost nothing, so a sweep over all ASNs would find any subject that is exempt. Whether it is charged can be observed, but three quarters of the non-neighbors are as free
  * as a neighbor, so a free question raises the odds of a link by at most 4/3 at each of its ends.
  */
 public final class Budget {
@@ -107,8 +107,9 @@ public final class Budget {
                 admission.refusal = Refusal.BUDGET_EXCEEDED;
             } else if (isOverloaded) {
                 admission.refusal = Refusal.OVERLOADED;
-            } else if (!usesAnswerToken && !(settings.publicThreshold() > 0 && limiter.isPublic(question.subject))) {
-                chargeQuestion(question, policy, state, settings.publicThreshold(), admission);
+            } else if (!usesAnswerToken) {
+                long subjectHash = state.hashSubject(admission.hash, question.subject);
+                limiter.chargeQuestion(question.querier, question.subject, subjectHash, admission);
             }
         }
         Integer disclosureLimit = settings.disclosureLimit();
@@ -131,23 +132,6 @@ public final class Budget {
 
     private static boolean isListed(int[] sortedAsns, Question question) {
         return Arrays.binarySearch(sortedAsns, question.subject) >= 0;
-    }
-
-    private void chargeQuestion(
-            Question question, Policy policy, BudgetState state, int publicThreshold, Admission admission) {
-        long subjectHash = state.hashSubject(admission.hash, question.subject);
-        limiter.chargeQuestion(question.querier, question.subject, subjectHash, admission);
-        // A coalition that completes a count learns how many others had asked, and they ask only about real links. So
-        // only providers are counted, whose answer shows the link anyway.
-        if (publicThreshold > 0
-                && admission.isAdmitted()
-                && isListed(policy.providers(), question)
-                && admission.checkpoint == null
-                && group.getQuerierCounters()
-                        .addQuerier(subjectHash ^ state.resetMillis, question.querier, publicThreshold)) {
-            limiter.recordEntry(
-                    EntryType.PUBLIC, question.subject, 0, group.getLedger().getTimeMillis());
-        }
     }
 
     /** Returns the key under which {@code question} has a valid link token. */
@@ -302,7 +286,7 @@ public final class Budget {
                 isInOverlap(state) ? state.overlapEndMillis : 0);
     }
 
-    /** Refills the limits on every host, and forgets disclosures and public subjects. Free subjects and blocks stay. */
+    /** Refills the limits on every host, and forgets disclosures. Free subjects and blocks stay. */
     public CompletableFuture<?> reset() {
         return updateState(stored -> {
                     BudgetState updated =

@@ -56,7 +56,6 @@ public final class BudgetGroup implements Closeable {
     private final ScheduledExecutorService maintenance =
             Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory("budget-maintenance", true));
     private final LedgerCheckpointer checkpointer;
-    private final QuerierCounters querierCounters;
 
     /** The checkpoint that the log held for this host when the ledger was opened. */
     private final long loggedCheckpoint;
@@ -73,16 +72,10 @@ public final class BudgetGroup implements Closeable {
     /** Whether the ledger was opened with charges that the log's checkpoint does not cover yet. */
     private volatile boolean hasPendingOpenedCharges;
 
-    private long countersClearedMillis;
     private volatile long coarseWallMillis;
 
     private BudgetGroup(
-            LedgerFiles files,
-            Clock clock,
-            Content content,
-            long loggedCheckpoint,
-            int networkCount,
-            BudgetStateStore store) {
+            LedgerFiles files, Clock clock, Content content, long loggedCheckpoint, BudgetStateStore store) {
         this.clock = clock;
         this.store = store;
         this.loggedCheckpoint = loggedCheckpoint;
@@ -94,8 +87,6 @@ public final class BudgetGroup implements Closeable {
                 openedCheckpoint,
                 () -> collectEntries(asn -> true, Limiter::addSnapshotEntries));
         checkpointer = new LedgerCheckpointer(ledger, maintenance);
-        querierCounters = new QuerierCounters(networkCount);
-        countersClearedMillis = content.timeMillis();
         coarseWallMillis = clock.getWallMillis();
     }
 
@@ -112,8 +103,7 @@ public final class BudgetGroup implements Closeable {
         if (content == null) {
             content = new Content(clock.getWallMillis(), 0, List.of());
         }
-        BudgetGroup group =
-                new BudgetGroup(new LedgerFiles(directory), clock, content, loggedCheckpoint, specs.size(), store);
+        BudgetGroup group = new BudgetGroup(new LedgerFiles(directory), clock, content, loggedCheckpoint, store);
         try {
             group.createBudgets(specs, content, content.checkpoint() < loggedCheckpoint);
             group.ledger.start();
@@ -375,10 +365,6 @@ public final class BudgetGroup implements Closeable {
         return store;
     }
 
-    QuerierCounters getQuerierCounters() {
-        return querierCounters;
-    }
-
     long getWallMillis() {
         return clock.getWallMillis();
     }
@@ -390,11 +376,6 @@ public final class BudgetGroup implements Closeable {
 
     synchronized void refreshLimits() {
         coarseWallMillis = clock.getWallMillis();
-        if (ledger.getTimeMillis() - countersClearedMillis >= Account.WINDOW_MILLIS) {
-            countersClearedMillis = ledger.getTimeMillis();
-            querierCounters.clear();
-        }
-        querierCounters.evictIfFull();
         for (Budget budget : budgets.values()) {
             budget.getLimiter().refreshLimits();
             budget.migrateBlocks();

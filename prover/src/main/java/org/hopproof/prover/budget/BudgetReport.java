@@ -1,8 +1,10 @@
 package org.hopproof.prover.budget;
 
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.List;
 import org.hopproof.core.Labels;
+import org.hopproof.net.Json;
 
 /**
  * A budget's state, for its operator only: the counts distinguish customers from other networks. ASNs are unsigned.
@@ -12,7 +14,7 @@ import org.hopproof.core.Labels;
  * @param hasSettingsOverride whether {@code settings} were set at run time and replace the configured ones
  * @param refusedCount questions refused by this budget since the host started
  */
-@JsonIgnoreProperties("replicated") // The response to a change adds it.
+@JsonIgnoreProperties({"replicated", "public_subject_count"}) // A response adds these.
 public record BudgetReport(
         long asn,
         String status,
@@ -21,11 +23,10 @@ public record BudgetReport(
         int spentGuessCount,
         int effectiveGuessLimit,
         int disclosedCount,
-        int publicSubjectCount,
         long refusedCount,
         List<Querier> queriers,
         List<Long> blockedQueriers) {
-    /** What a budget does with a question that has no token and no public subject. */
+    /** What a budget does with a question that has no token. */
     public enum Status {
         OPEN,
         /** Open, with at least three quarters of a limit spent. */
@@ -42,6 +43,13 @@ public record BudgetReport(
 
     /** The subjects for which one querier was charged within the window. */
     public record Querier(long asn, boolean isExhausted, List<Long> subjects) {}
+
+    /** Adds the two fields of 0.4.0's schema about exempt providers, of which there are none. */
+    public ObjectNode toJson() {
+        ObjectNode report = Json.MAPPER.valueToTree(this);
+        report.withObjectProperty("settings").put(BudgetSettings.REMOVED_SETTING, 0);
+        return report.put("public_subject_count", 0);
+    }
 
     public Status parseStatus() {
         return Labels.parse(Status.class, "status", status);

@@ -1,6 +1,7 @@
 package org.hopproof.prover.budget;
 
 import com.fasterxml.jackson.annotation.JsonCreator;
+import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import java.time.Duration;
 import java.util.Objects;
@@ -14,7 +15,6 @@ import org.jspecify.annotations.Nullable;
  * @param guessLimit the expected number of distinct non-neighbors that all queriers together may ask about without a
  *     token; 0 refuses every question without a link token
  * @param querierGuessLimit the same for one querier
- * @param publicThreshold distinct queriers after which a provider is exempt from both limits; 0 exempts none
  * @param disclosureLimit cap on the distinct providers and peers ever disclosed, or null. It bounds what even the
  *     receivers of routes learn. Off by default because honest routes use most provider links, so a cap refuses them
  *     too; set it if a leak of the list costs more than Unknown verdicts (journal/collusion.md)
@@ -22,21 +22,23 @@ import org.jspecify.annotations.Nullable;
  *     suspects that peering can then confirm it; set it if the peerings are public and the routers cannot attach tokens
  *     (journal/peer-claims.md)
  */
+@JsonIgnoreProperties(BudgetSettings.REMOVED_SETTING)
 public record BudgetSettings(
-        int guessLimit,
-        int querierGuessLimit,
-        int publicThreshold,
-        @Nullable Integer disclosureLimit,
-        boolean openPeerings) {
-    /** The time in which a spent limit refills, and for which a subject stays public. */
+        int guessLimit, int querierGuessLimit, @Nullable Integer disclosureLimit, boolean openPeerings) {
+    /** A setting of releases up to 0.4.0, which is accepted and ignored; see journal/public-threshold.md. */
+    public static final String REMOVED_SETTING = "public_threshold";
+
+    public static final String REMOVED_SETTING_WARNING =
+            REMOVED_SETTING + " is ignored, since no provider is exempt from the privacy budget; delete the setting";
+
+    /** The time in which a spent limit refills. */
     public static final Duration WINDOW = Duration.ofDays(30);
 
     /** One in this many non-neighbors is charged. */
     public static final int GUESSES_PER_CHARGE = 4;
 
     public static final int MAX_LIMIT = 1_000_000;
-    public static final int MAX_PUBLIC_THRESHOLD = 100_000;
-    public static final BudgetSettings DEFAULT = new BudgetSettings(32, 16, 1000, null);
+    public static final BudgetSettings DEFAULT = new BudgetSettings(32, 16, null);
 
     /** One more than the subjects that a route makes a verifier ask one network about. */
     static final int MIN_CHARGE_LIMIT = 3;
@@ -44,7 +46,6 @@ public record BudgetSettings(
     public BudgetSettings {
         checkRange("guess_limit", guessLimit, 0, MAX_LIMIT);
         checkRange("querier_guess_limit", querierGuessLimit, 1, MAX_LIMIT);
-        checkRange("public_threshold", publicThreshold, 0, MAX_PUBLIC_THRESHOLD);
         if (disclosureLimit != null) {
             checkRange("disclosure_limit", disclosureLimit, 0, MAX_LIMIT);
             if (openPeerings) {
@@ -55,9 +56,8 @@ public record BudgetSettings(
     }
 
     /** Creates settings without {@code open_peerings}. */
-    public BudgetSettings(
-            int guessLimit, int querierGuessLimit, int publicThreshold, @Nullable Integer disclosureLimit) {
-        this(guessLimit, querierGuessLimit, publicThreshold, disclosureLimit, false);
+    public BudgetSettings(int guessLimit, int querierGuessLimit, @Nullable Integer disclosureLimit) {
+        this(guessLimit, querierGuessLimit, disclosureLimit, false);
     }
 
     /** Returns the stricter of each setting. */
@@ -65,9 +65,6 @@ public record BudgetSettings(
         return new BudgetSettings(
                 Math.min(guessLimit, other.guessLimit),
                 Math.min(querierGuessLimit, other.querierGuessLimit),
-                publicThreshold == 0 || other.publicThreshold == 0
-                        ? 0
-                        : Math.max(publicThreshold, other.publicThreshold),
                 Stream.of(disclosureLimit, other.disclosureLimit)
                         .filter(Objects::nonNull)
                         .min(Integer::compare)
@@ -80,13 +77,11 @@ public record BudgetSettings(
     public static BudgetSettings of(
             @JsonProperty("guess_limit") @Nullable Integer guessLimit,
             @JsonProperty("querier_guess_limit") @Nullable Integer querierGuessLimit,
-            @JsonProperty("public_threshold") @Nullable Integer publicThreshold,
             @JsonProperty("disclosure_limit") @Nullable Integer disclosureLimit,
             @JsonProperty("open_peerings") @Nullable Boolean openPeerings) {
         return new BudgetSettings(
                 Objects.requireNonNullElse(guessLimit, DEFAULT.guessLimit),
                 Objects.requireNonNullElse(querierGuessLimit, DEFAULT.querierGuessLimit),
-                Objects.requireNonNullElse(publicThreshold, DEFAULT.publicThreshold),
                 disclosureLimit,
                 Objects.requireNonNullElse(openPeerings, DEFAULT.openPeerings));
     }

@@ -113,12 +113,11 @@ public final class BudgetState {
     private static BudgetSettings readSettings(ByteBuffer buffer, int version) {
         int guessLimit = buffer.getInt();
         int querierGuessLimit = buffer.getInt();
-        int publicThreshold = buffer.getInt();
+        buffer.getInt(); // Unused. Releases up to 0.4.0 stored public_threshold here.
         int disclosureLimit = buffer.getInt();
         return new BudgetSettings(
                 guessLimit,
                 querierGuessLimit,
-                publicThreshold,
                 disclosureLimit == NO_DISCLOSURE_LIMIT ? null : disclosureLimit,
                 version > 1 && buffer.get() == 1);
     }
@@ -132,7 +131,7 @@ public final class BudgetState {
             Integer disclosureLimit = settingsOverride.disclosureLimit();
             buffer.putInt(settingsOverride.guessLimit())
                     .putInt(settingsOverride.querierGuessLimit())
-                    .putInt(settingsOverride.publicThreshold())
+                    .putInt(0)
                     .putInt(disclosureLimit == null ? NO_DISCLOSURE_LIMIT : disclosureLimit)
                     .put((byte) (settingsOverride.openPeerings() ? 1 : 0));
         }
@@ -197,11 +196,7 @@ public final class BudgetState {
         BudgetSettings settings = settingsOverride == null ? configuredSettings : settingsOverride;
         return rotateTokenKey(0)
                 .withSettings(new BudgetSettings(
-                        0,
-                        settings.querierGuessLimit(),
-                        settings.publicThreshold(),
-                        settings.disclosureLimit(),
-                        settings.openPeerings()));
+                        0, settings.querierGuessLimit(), settings.disclosureLimit(), settings.openPeerings()));
     }
 
     BudgetState rotateTokenKey(long newOverlapEndMillis) {

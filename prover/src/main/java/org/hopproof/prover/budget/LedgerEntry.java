@@ -24,6 +24,7 @@ record LedgerEntry(EntryType type, int network, int subject, int querier, long t
         GUESS,
         /** After the subject's {@link #GUESS}, its other fields can hold a mark of {@link RecentCharges}. */
         FREE_SUBJECT,
+        /** Ignored. Releases up to 0.4.0 exempted this provider from the limits. */
         PUBLIC,
         DISCLOSURE,
         /** Only in a ledger that was migrated from version 1. */
@@ -50,7 +51,7 @@ record LedgerEntry(EntryType type, int network, int subject, int querier, long t
 
     /** Adds {@code offsetMillis} to a time of the ledger's clock; a wall time stays. */
     LedgerEntry shiftLedgerTime(long offsetMillis) {
-        return type == EntryType.BUCKET || type == EntryType.GUESS || type == EntryType.PUBLIC
+        return type == EntryType.BUCKET || type == EntryType.GUESS
                 ? new LedgerEntry(type, network, subject, querier, timeMillis + offsetMillis)
                 : this;
     }

@@ -171,9 +171,7 @@ final class LedgerFiles implements Closeable {
         int entryCount = buffer.getInt();
         List<LedgerEntry> entries = new ArrayList<>();
         for (int index = 0; index < entryCount; index++) {
-            LedgerEntry entry = LedgerEntry.read(buffer);
-            boolean lacksTime = magic == VERSION_1_MAGIC && entry.type() == LedgerEntry.EntryType.PUBLIC;
-            entries.add(lacksTime ? entry.shiftLedgerTime(timeMillis) : entry);
+            entries.add(LedgerEntry.read(buffer));
         }
         return new Block(snapshotId, firstPageIndex, new Content(timeMillis, checkpoint, entries));
     }

@@ -87,10 +87,6 @@ final class Limiter {
         return neighbors;
     }
 
-    boolean isPublic(int subject) {
-        return account.publicSubjects.contains(subject);
-    }
-
     int[] getUnmigratedBlocks() {
         return account.unmigratedBlocks.toArray();
     }
@@ -378,26 +374,14 @@ final class Limiter {
     }
 
     /**
-     * Adopts the free subjects of another ledger's snapshot of this account, with their queriers for the report, and the
-     * public subjects that no reset has ended. It refunds the charges that the other host has made too.
+     * Adopts the free subjects of another ledger's snapshot of this account, with their queriers for the report.
+     * It refunds the charges that the other host has made too.
      */
     synchronized void mergeFreeSubjects(List<LedgerEntry> snapshot) {
         int previousFreeCount = account.freeSubjects.getSize();
-        boolean hasSameReset = !account.isLost
-                && !isLost(snapshot)
-                && snapshot.stream()
-                        .anyMatch(
-                                entry -> entry.type() == EntryType.RESET && entry.timeMillis() == account.resetMillis);
         for (LedgerEntry entry : snapshot) {
-            boolean isNew = switch (entry.type()) {
-                case GUESS, FREE_SUBJECT -> !account.freeSubjects.contains(entry.subject());
-                case PUBLIC ->
-                    hasSameReset
-                            && !isPublic(entry.subject())
-                            && ledger.getTimeMillis() - entry.timeMillis() < WINDOW_MILLIS;
-                default -> false;
-            };
-            if (isNew) {
+            boolean isFreeSubject = entry.type() == EntryType.GUESS || entry.type() == EntryType.FREE_SUBJECT;
+            if (isFreeSubject && !account.freeSubjects.contains(entry.subject())) {
                 recordEntry(entry);
             }
         }
@@ -571,7 +555,6 @@ final class Limiter {
                 getSpentCount(ALL_QUERIERS) * BudgetSettings.GUESSES_PER_CHARGE,
                 getChargeLimit(ALL_QUERIERS) * BudgetSettings.GUESSES_PER_CHARGE,
                 account.disclosedSubjects.getSize(),
-                account.publicSubjects.getSize(),
                 refusedCount,
                 subjectsByQuerier.entrySet().stream()
                         .map(querier -> new BudgetReport.Querier(

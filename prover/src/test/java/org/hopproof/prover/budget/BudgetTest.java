@@ -17,9 +17,9 @@ import static org.hopproof.prover.budget.BudgetFixture.QUERIER;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
-import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.hopproof.core.commitment.PeerClaims.Release;
 import org.hopproof.core.policy.Policy;
 import org.hopproof.net.Json;
@@ -27,6 +27,8 @@ import org.hopproof.prover.budget.BudgetReport.Status;
 import org.hopproof.transport.Question;
 import org.hopproof.transport.Refusal;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class BudgetTest extends BudgetTestBase {
     private static final int[] EVERY_RELATION = {PROVIDER, PEER, CHARGEABLE_CUSTOMER, FREE_NON_NEIGHBOR, CHARGEABLE[0]};
@@ -70,7 +72,7 @@ class BudgetTest extends BudgetTestBase {
 
     @Test
     void concurrentQueriersGetExactlyTheChargeLimit() throws IOException {
-        fixture.start(new BudgetSettings(256, 16, 1000, null));
+        fixture.start(new BudgetSettings(256, 16, null));
         List<CompletableFuture<Integer>> counts = IntStream.range(0, 8)
                 .mapToObj(
                         index -> CompletableFuture.supplyAsync(fixture::spendBudget, task -> new Thread(task).start()))
@@ -113,7 +115,7 @@ class BudgetTest extends BudgetTestBase {
 
     @Test
     void twoSubjectsExhaustNoQuerierLimit() throws IOException {
-        fixture.start(new BudgetSettings(32, 1, 1000, null));
+        fixture.start(new BudgetSettings(32, 1, null));
         fixture.sendQuestion(QUERIER, CHARGEABLE[0]);
         fixture.sendQuestion(QUERIER, CHARGEABLE[1]);
         assertThat(fixture.sendQuestion(QUERIER, PROVIDER).isAnswered()).isTrue();
@@ -160,25 +162,58 @@ class BudgetTest extends BudgetTestBase {
         assertThat(fixture.spendBudget()).isZero();
     }
 
+    /** Refusals cost nothing, so any subject that a spent budget still answered would be found by a sweep. */
     @Test
-    void onlyAProviderBecomesPublicAndItExpires() throws IOException {
-        fixture.start(new BudgetSettings(32, 16, 10, null));
-        for (int querier = 1; querier <= 13; querier++) {
-            for (int subject : EVERY_RELATION) {
-                fixture.sendQuestion(querier, subject);
-            }
-            fixture.sendQuestion(querier % 9 + 1, PROVIDER + 1);
+    void sweepFindsNoProviderPastTheBudgetHoweverManyMembersAskedAboutIt() throws IOException {
+        fixture.start(BudgetSettings.DEFAULT);
+        for (int querier = 10_000; querier < 11_500; querier++) {
+            fixture.sendQuestion(querier, PROVIDER);
+            fixture.sendQuestion(querier, PROVIDER + 1);
         }
-        fixture.advanceTime(Duration.ofDays(29));
-        fixture.spendBudget();
-        fixture.restart();
-        assertThat(IntStream.of(EVERY_RELATION)
-                        .filter(subject ->
-                                fixture.sendQuestion(QUERIER, subject).isAnswered()))
-                .containsExactly(PROVIDER);
-        assertThat(fixture.sendQuestion(QUERIER, PROVIDER + 1).isAnswered()).isFalse();
-        fixture.advanceTime(Duration.ofDays(1));
-        assertThat(IntStream.of(EVERY_RELATION))
+        List<Boolean> answers = IntStream.iterate(78_643, subject -> subject > 0, subject -> subject - 1)
+                .filter(subject -> subject != NETWORK)
+                .mapToObj(subject -> fixture.sendQuestion(QUERIER, subject).isAnswered())
+                .toList();
+        assertThat(answers.lastIndexOf(true)).isEqualTo(answers.indexOf(false) - 1);
+        assertThat(fixture.getSpentChargeCount()).isEqualTo(BudgetSettings.DEFAULT.computeQuerierChargeLimit());
+    }
+
+    /** The budget also holds what could make a subject differ: a disclosure, a paid charge and answer tokens of others. */
+    @ParameterizedTest
+    @ValueSource(strings = {"querier_limit", "shared_limit", "tokens_only", "blocked", "lost", "overloaded"})
+    void refusalDoesNotDependOnTheSubject(String cause) throws IOException {
+        fixture.start(new BudgetSettings(32, 16, 1));
+        fixture.sendQuestion(QUERIER + 1, CHARGEABLE[1]);
+        long foreignToken = fixture.sendQuestion(QUERIER + 1, PROVIDER).answerToken();
+        switch (cause) {
+            case "querier_limit" ->
+                IntStream.range(2, 6).forEach(index -> fixture.sendQuestion(QUERIER, CHARGEABLE[index]));
+            case "shared_limit" ->
+                IntStream.range(2, 9).forEach(index -> fixture.sendQuestion(index, CHARGEABLE[index]));
+            case "tokens_only" ->
+                fixture.budget.setSettings(new BudgetSettings(0, 16, 1)).join();
+            case "blocked" -> fixture.budget.setBlocked(QUERIER, true).join();
+            case "lost" -> fixture.budget.markLost();
+            default -> {}
+        }
+        int spentCount = fixture.getSpentChargeCount();
+        Stream<BudgetFixture.Reply> replies = IntStream.concat(
+                        IntStream.of(EVERY_RELATION), IntStream.of(PROVIDER + 1, CHARGEABLE[1]))
+                .mapToObj(subject -> {
+                    Question question = BudgetFixture.createQuestion(QUERIER, subject);
+                    question.answerToken = foreignToken;
+                    return fixture.sendQuestion(question, cause.equals("overloaded"));
+                });
+        assertThat(replies.distinct()).singleElement().matches(reply -> !reply.isAnswered());
+        assertThat(fixture.getSpentChargeCount()).isEqualTo(spentCount);
+    }
+
+    /** At its limit, a budget still answers about what it has disclosed. A search for that is charged like any other. */
+    @Test
+    void sweepAtTheDisclosureLimitEndsWithTheQuerierLimit() throws IOException {
+        fixture.start(new BudgetSettings(32, 16, 1));
+        assertThat(fixture.sendQuestion(QUERIER + 1, PROVIDER).isAnswered()).isTrue();
+        assertThat(IntStream.iterate(2000, subject -> subject > 0, subject -> subject - 1))
                 .noneMatch(subject -> fixture.sendQuestion(QUERIER, subject).isAnswered());
     }
 
@@ -196,38 +231,10 @@ class BudgetTest extends BudgetTestBase {
     }
 
     @Test
-    void querierCountNeverReachesTheThresholdEarly() {
-        Random random = new Random(1);
-        QuerierCounters counters = new QuerierCounters(1);
-        for (int index = 0; index < 200; index++) {
-            long key = random.nextLong();
-            int querierCount = 0;
-            for (boolean isPublic = false; !isPublic; querierCount++) {
-                int querier = random.nextInt();
-                for (int repeat = 0; repeat < 3; repeat++) {
-                    isPublic |= counters.addQuerier(key, querier, 1000);
-                }
-            }
-            assertThat(querierCount).isBetween(1000, 1300);
-        }
-    }
-
-    @Test
-    void fullCountersEvictTheLowCountsAndKeepAHighOne() {
-        QuerierCounters counters = new QuerierCounters(1);
-        IntStream.rangeClosed(1, 2).forEach(querier -> counters.addQuerier(0, querier, 3));
-        IntStream.rangeClosed(1, 300_000).forEach(key -> counters.addQuerier(key, 1, 3));
-        assertThat(counters.addQuerier(-1, 1, 1)).isFalse();
-        counters.evictIfFull();
-        assertThat(counters.addQuerier(-1, 1, 1)).isTrue();
-        assertThat(counters.addQuerier(0, 3, 3)).isTrue();
-    }
-
-    @Test
     void guessLimitOfZeroAnswersOnlyLinkTokens() throws IOException {
-        fixture.start(new BudgetSettings(32, 16, 1, null));
+        fixture.start(new BudgetSettings(32, 16, null));
         long answerToken = fixture.sendQuestion(QUERIER, PROVIDER).answerToken();
-        fixture.budget.setSettings(new BudgetSettings(0, 16, 1, null)).join();
+        fixture.budget.setSettings(new BudgetSettings(0, 16, null)).join();
         fixture.restart();
         assertThat(fixture.sendQuestion(QUERIER, PROVIDER, 0, answerToken).isAnswered())
                 .isFalse();
@@ -239,7 +246,7 @@ class BudgetTest extends BudgetTestBase {
 
     @Test
     void disclosureLimitHoldsWithTokensAndAcrossRestarts() throws IOException {
-        fixture.start(new BudgetSettings(32, 16, 1000, 2));
+        fixture.start(new BudgetSettings(32, 16, 2));
         assertThat(fixture.sendQuestion(QUERIER, 12).awaitedCheckpoint()).isFalse();
         assertThat(IntStream.of(CUSTOMER, PROVIDER, PEER))
                 .allMatch(subject ->
@@ -286,13 +293,13 @@ class BudgetTest extends BudgetTestBase {
     @Test
     void settingsTableFillsInDefaultsAndNamesBadValues() throws IOException {
         assertThat(Json.TOML.readValue("guess_limit = 0", BudgetSettings.class))
-                .isEqualTo(new BudgetSettings(0, 16, 1000, null));
+                .isEqualTo(new BudgetSettings(0, 16, null));
         assertThat(Json.TOML
                         .readValue("open_peerings = true", BudgetSettings.class)
                         .openPeerings())
                 .isTrue();
         assertThatThrownBy(() -> Json.TOML.readValue("disclosure_limit = -1", BudgetSettings.class))
                 .hasMessageContaining("disclosure_limit -1");
-        assertThatThrownBy(() -> new BudgetSettings(1, 1, 1, 1, true)).hasMessageContaining("open_peerings");
+        assertThatThrownBy(() -> new BudgetSettings(1, 1, 1, true)).hasMessageContaining("open_peerings");
     }
 }

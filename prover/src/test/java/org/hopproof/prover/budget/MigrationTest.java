@@ -46,7 +46,7 @@ class MigrationTest extends BudgetTestBase {
     }
 
     @Test
-    void version1KeepsTokensSettingsSpendingPublicSubjectsAndBlocks() throws IOException {
+    void version1KeepsTokensSettingsSpendingAndBlocksAndExemptsNoProvider() throws IOException {
         fixture.savedState = parseHex(STATE);
         Files.write(fixture.directory.resolve(LedgerFiles.SNAPSHOT_NAME), parseHex(SNAPSHOT));
         Files.write(
@@ -62,9 +62,8 @@ class MigrationTest extends BudgetTestBase {
             assertThat(IntStream.range(1000, 1008))
                     .allMatch(subject -> fixture.sendQuestion(QUERIER, subject).isAnswered());
             BudgetReport report = fixture.budget.createReport();
-            assertThat(report.settings()).isEqualTo(new BudgetSettings(32, 8, 2, null));
+            assertThat(report.settings()).isEqualTo(new BudgetSettings(32, 8, null));
             assertThat(report.spentGuessCount()).isEqualTo(8);
-            assertThat(report.publicSubjectCount()).isEqualTo(1);
             assertThat(report.queriers()).hasSize(8);
             fixture.advanceTime(Duration.ZERO);
         }
@@ -72,5 +71,9 @@ class MigrationTest extends BudgetTestBase {
         fixture.budget.setBlocked(77, false).join();
         fixture.restart();
         assertThat(fixture.budget.createReport().blockedQueriers()).containsExactly(78L);
+        // The ledger holds a provider that was exempt from the limits.
+        fixture.spendBudget();
+        assertThat(IntStream.of(BudgetFixture.POLICY.providers()))
+                .noneMatch(provider -> fixture.sendQuestion(QUERIER, provider).isAnswered());
     }
 }

@@ -32,7 +32,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** No change of a network's hosts, and no loss of a disk, refills its limits. */
 class ShareChangeTest {
     private static final int DISCLOSURE_LIMIT = 4;
-    private static final BudgetSettings CLOSED = new BudgetSettings(0, 16, 1000, null);
+    private static final BudgetSettings CLOSED = new BudgetSettings(0, 16, null);
 
     private final List<BudgetFixture> started = new ArrayList<>();
 
@@ -80,7 +80,7 @@ class ShareChangeTest {
     void removalRefillsNoDisclosureUntilAReset() throws IOException {
         addHosts(2);
         BudgetFixture first = hosts.get(0);
-        first.budget.setSettings(new BudgetSettings(32, 16, 0, 4)).join();
+        first.budget.setSettings(new BudgetSettings(32, 16, 4)).join();
         removeHost(1);
         first.restart();
         assertThat(countDisclosures(first)).isEqualTo(2);
@@ -102,7 +102,7 @@ class ShareChangeTest {
     @ValueSource(booleans = {true, false})
     void aReplacementInheritsOnceTheFailedHostIsRemoved(boolean startsBeforeTheRemoval) throws IOException {
         // With 24 charges, rounding hides no sixth of the limit.
-        BudgetSettings settings = new BudgetSettings(96, 16, 1000, null);
+        BudgetSettings settings = new BudgetSettings(96, 16, null);
         addHosts(2);
         hosts.forEach(host -> host.budget.setSettings(settings).join());
         int chargeCount = hosts.get(1).spendBudget();
@@ -249,7 +249,7 @@ class ShareChangeTest {
     void randomMovesRestoresAndClocksRefillNothing(int seed) throws IOException {
         Random random = new Random(seed);
         boolean countsDisclosures = seed % 3 == 0;
-        BudgetSettings settings = new BudgetSettings(32, 16, 0, countsDisclosures ? DISCLOSURE_LIMIT : null);
+        BudgetSettings settings = new BudgetSettings(32, 16, countsDisclosures ? DISCLOSURE_LIMIT : null);
         addHosts(1 + random.nextInt(3));
         Map<BudgetFixture, Path> backups = new HashMap<>();
         Set<Integer> disclosed = new HashSet<>();

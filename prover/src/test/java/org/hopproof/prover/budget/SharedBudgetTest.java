@@ -220,7 +220,7 @@ class SharedBudgetTest extends BudgetTestBase {
     @KnownIssue
     void disclosureThatBothHostsMakeCountsOnce() {
         for (BudgetFixture host : List.of(fixture, standby)) {
-            host.budget.setSettings(new BudgetSettings(32, 16, 0, 2)).join();
+            host.budget.setSettings(new BudgetSettings(32, 16, 2)).join();
             host.sendQuestionWithLinkToken(QUERIER, PROVIDER);
         }
 
@@ -414,20 +414,6 @@ class SharedBudgetTest extends BudgetTestBase {
         assertThat(standby.spendBudget()).isEqualTo(CHARGE_LIMIT / 2);
         standby.budget.setState(fixture.budget.getState());
         assertThat(standby.spendBudget()).isZero();
-    }
-
-    @Test
-    void publicProviderOfOneHostIsExemptOnTheOtherUntilAReset() {
-        fixture.budget.setSettings(new BudgetSettings(32, 16, 1, null)).join();
-        fixture.sendQuestion(QUERIER, PROVIDER);
-        byte[] export = exportLedger(fixture);
-        standby.spendBudget();
-        standby.group.mergeFreeSubjects(export).join();
-        assertThat(standby.sendQuestion(QUERIER + 1, PROVIDER).isAnswered()).isTrue();
-
-        standby.budget.reset().join();
-        standby.group.mergeFreeSubjects(export).join();
-        assertThat(standby.budget.createReport().publicSubjectCount()).isZero();
     }
 
     @Test

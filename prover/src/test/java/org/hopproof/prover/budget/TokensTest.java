@@ -86,7 +86,7 @@ class TokensTest extends BudgetTestBase {
 
     @Test
     void previousKeyWorksUntilTheOverlapEnds() throws IOException {
-        fixture.start(new BudgetSettings(0, 8, 1000, null));
+        fixture.start(new BudgetSettings(0, 8, null));
         long oldToken = fixture.getLinkToken(PEER);
         fixture.budget.rotateTokenKey(Duration.ofHours(2)).join();
         fixture.restart();
@@ -103,7 +103,7 @@ class TokensTest extends BudgetTestBase {
 
     @Test
     void answerTokensEndWithTheKeyOfTheTokenThatEarnedThem() throws IOException {
-        fixture.start(new BudgetSettings(0, 8, 1000, null));
+        fixture.start(new BudgetSettings(0, 8, null));
         long oldPeerToken = fixture.getLinkToken(PEER);
         long oldProviderAnswer =
                 fixture.sendQuestionWithLinkToken(QUERIER, PROVIDER).answerToken();
@@ -124,7 +124,7 @@ class TokensTest extends BudgetTestBase {
     @Test
     void mutatedStateDecodesOrIsRejected() throws IOException {
         fixture.start(BudgetSettings.DEFAULT);
-        fixture.budget.setSettings(new BudgetSettings(1, 2, 3, 4)).join();
+        fixture.budget.setSettings(new BudgetSettings(1, 2, 4)).join();
         Random random = new Random(2);
         for (int round = 0; round < 2000; round++) {
             byte[] mutated = Arrays.copyOf(fixture.savedState, 110 + random.nextInt(30));
