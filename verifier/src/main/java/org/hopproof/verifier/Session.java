@@ -5,6 +5,7 @@ import org.hopproof.core.path.NormalizedPath;
 import org.hopproof.core.path.Update;
 import org.hopproof.core.verdict.Reason;
 import org.hopproof.core.verdict.Result;
+import org.hopproof.core.verdict.Verdict;
 import org.hopproof.verifier.evaluation.Evaluation;
 import org.hopproof.verifier.evaluation.PathSource;
 import org.hopproof.verifier.fetch.EvidenceCollector;
@@ -99,6 +100,27 @@ final class Session implements VerifierSession, RouteTable.Listener {
     public void withdraw(long routeId) {
         if (table != null) {
             table.withdrawRoute(routeId);
+        }
+    }
+
+    @Override
+    public int getRoundMillis() {
+        return loop.pipeline.getScheduler().getRoundMillis();
+    }
+
+    @Override
+    public boolean hasSpareCapacity() {
+        loop.log.refresh();
+        return loop.pipeline.getScheduler().hasSpareCapacity();
+    }
+
+    @Override
+    public void countRefusal(boolean isWatched) {
+        if (isWatched) {
+            loop.counters.verdictCounts[Verdict.REFUSED.ordinal()]++;
+            loop.counters.reasonCounts[Reason.OVERLOADED.ordinal()]++;
+        } else {
+            loop.counters.lookupCounts[Verdict.REFUSED.ordinal()]++;
         }
     }
 

@@ -23,7 +23,8 @@ public interface VerifierSession {
 
     /**
      * Starts a batch of calls for updates that were read at {@code arrivalNanos} on the monotonic clock. Their deadline
-     * counts from then, and the time and the log are read once for all. {@link #endBatch} must follow in the same task.
+     * counts from then, and the time and the log are read once for all. {@link #endBatch} must follow in the same task;
+     * until then, a further call sets the arrival of the updates after it.
      * An update that has waited too long is refused as overloaded; a watched route's verdict then follows as a change.
      */
     default void beginBatch(long arrivalNanos) {}
@@ -31,6 +32,19 @@ public interface VerifierSession {
     default void endBatch() {}
 
     void withdraw(long routeId);
+
+    /** Returns the time that a question is expected to take, for a caller that queues updates under a {@link WaitLimit}. */
+    default int getRoundMillis() {
+        return 0;
+    }
+
+    /** Returns whether further updates would begin at once, without delaying any other. */
+    default boolean hasSpareCapacity() {
+        return true;
+    }
+
+    /** Counts an update that the caller has refused as overloaded in the verifier's statistics. */
+    default void countRefusal(boolean isWatched) {}
 
     /** Drops the watched routes. The listener is not called afterwards. */
     void close();

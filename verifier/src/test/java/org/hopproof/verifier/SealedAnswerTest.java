@@ -38,12 +38,9 @@ class SealedAnswerTest extends SimulationTestBase {
         assertThat(router.verifyUpdate(createSealedPath(PEERING_PATH)).verdict).isEqualTo(Verdict.VALID);
     }
 
-    /**
-     * Each verifier is cold and starts 3 lookups. A lookup that stayed counted would close the window for good. A
-     * session's guarantee admits its first path until the lookups fill 1.5 windows, which 1,024 verifiers do.
-     */
+    /** Each verifier is cold and starts 3 lookups, so 683 fill the window. A lookup that stayed counted would close it for good. */
     @ParameterizedTest
-    @CsvSource({"true, 800, 3", "false, 800, 3", "true, 1023, 3", "true, 1024, 0", "true, 1500, 0", "false, 1500, 0"})
+    @CsvSource({"true, 600, 5", "false, 600, 5", "true, 682, 3", "true, 683, 0", "true, 1500, 0", "false, 1500, 0"})
     void lookupsPastTheWindowWaitUntilOthersHaveEnded(boolean hasAnswers, int verifierCount, int burstLookupCount) {
         federation.relay.answerFilter = answer -> hasAnswers ? answer : null;
         for (int index = 0; index < verifierCount; index++) {
@@ -61,7 +58,7 @@ class SealedAnswerTest extends SimulationTestBase {
                 .isEqualTo(5);
     }
 
-    /** Each session stays within its own guarantee, and each refused route is retried. */
+    /** The last path that finds room exceeds the window by one lookup. Each refused route is retried. */
     @Test
     void manySessionsAndTheirRetriesDoNotOverrunTheWindow() {
         federation.relay.delayMillis = 900;
@@ -70,12 +67,12 @@ class SealedAnswerTest extends SimulationTestBase {
                         new Router(federation.createVerifier(1_000 + index).createClient("router"), 0))
                 .toList();
         routers.forEach(source -> source.session.announce(1, createSealedPath(PEERING_PATH)));
-        assertThat(federation.relay.lookupCount).isEqualTo(3 * SealedAnswerSource.MAX_WINDOW_SIZE / 2);
+        assertThat(federation.relay.lookupCount).isEqualTo(SealedAnswerSource.MAX_WINDOW_SIZE + 1);
         federation.advanceTime(federation.relay.delayMillis - 1);
 
-        // The admitted paths look up their other ends once they are overdue. Four rounds retry 16 paths with 6 ends.
+        // The admitted paths look up their other ends once they are overdue. Four rounds retry 4 paths with 6 ends.
         assertThat(federation.relay.lookupCount)
-                .isLessThanOrEqualTo(3 * SealedAnswerSource.MAX_WINDOW_SIZE + 4 * 16 * 6);
+                .isLessThanOrEqualTo(2 * (SealedAnswerSource.MAX_WINDOW_SIZE + 1) + 4 * 4 * 6);
         waitUntil(20_000, () -> routers.stream().allMatch(source -> source.results.get(1L).verdict == Verdict.VALID));
         assertThat(federation.questions).isEmpty();
     }
@@ -91,7 +88,7 @@ class SealedAnswerTest extends SimulationTestBase {
         waitUntil(10_000, () -> router.results.get(1L).leakProven);
     }
 
-    /** Only the last request has another path, and it exceeds the requests that a session may always have. */
+    /** Only the last request has another path. */
     private int countLookupsOfBurst(Router source) {
         int initialCount = federation.relay.lookupCount;
         for (int request = 0; request < 100; request++) {

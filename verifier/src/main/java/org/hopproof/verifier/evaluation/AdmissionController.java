@@ -1,22 +1,28 @@
 package org.hopproof.verifier.evaluation;
 
+import it.unimi.dsi.fastutil.longs.LongArrayFIFOQueue;
+import java.util.ArrayDeque;
+import java.util.IdentityHashMap;
+import java.util.function.IntConsumer;
+import org.hopproof.verifier.WaitLimit;
+
 /**
  * Decides whether a request that the cache cannot decide sends its questions now, waits, or is refused. It reads no
  * clock. Not thread-safe.
  *
- * <p>Work waits before it has cost a prover anything: the questions in flight are limited to what the provers have
- * lately answered in a round trip plus a target delay, and further requests are deferred. A request waits once here, but
- * once for each round at the provers, so a short delay leaves more of the deadline for a backlog. A burst may wait for
- * as long as one round fits its deadline. Once requests have kept reaching that limit for {@link #OVERLOAD_MILLIS}, it
- * is an overload, which lasts until nothing has been refused for {@link #RECOVERY_MILLIS}. In an overload the admitted requests keep
- * time for two rounds, and the excess is refused on arrival, so that it is not evaluated twice.
+ * <p>Work waits before it has cost a prover or a relay anything. While the window of questions is full, each session's
+ * requests wait in a queue of their own, and the sessions take turns as it opens. A request that has waited past the
+ * {@link WaitLimit} is refused. One that has sent a question never waits here again.
+ *
+ * <p>The relays grant the window of lookups. That of live questions is what the provers have lately answered in a round trip
+ * plus a target delay.
  */
 final class AdmissionController {
-    /**
-     * The queueing that a question may meet at a low rate: the most that leaves time for two rounds. A delay above the
-     * target shrinks the window even if this loop does not cause it, as with the batching in a large federation.
-     */
-    private static final int MAX_TARGET_DELAY_MILLIS = 70;
+    /** The waiting requests of one session, oldest first. Each is its arrival in milliseconds, which wraps, above its slot. */
+    private record SessionQueue(PathSource.Backlog session, LongArrayFIFOQueue entries) {}
+
+    /** The queueing that a question may meet at a low rate: the most that leaves time for two rounds. */
+    private static final int TARGET_DELAY_MILLIS = 70;
 
     /** The same at a high rate. It keeps the provers busy during a garbage collection of this host. */
     private static final int MIN_TARGET_DELAY_MILLIS = 25;
@@ -28,14 +34,6 @@ final class AdmissionController {
     private static final int SLOW_DELAY_MILLIS = 85;
 
     private static final int FAST_DELAY_MILLIS = 60;
-
-    /** Longer than the peak of a reset, because the start of an overload drops most of the backlog. */
-    private static final int OVERLOAD_MILLIS = 300;
-
-    private static final int RECOVERY_MILLIS = 100;
-
-    /** A request that has waited no longer is tried, so that wrong estimates cannot lock everything out. It is also the least time that a round is given. */
-    private static final int MIN_WAIT_MILLIS = 30;
 
     /** Enough for full batches. */
     private static final int MIN_WINDOW_SIZE = 256;
@@ -49,8 +47,9 @@ final class AdmissionController {
     /** The rate is averaged over this many delayed round trips. Over less than one, the window oscillates. */
     private static final int RATE_SPAN_COUNT = 3;
 
-    private long firstRefusalMillis;
-    private long lastRefusalMillis = Long.MIN_VALUE / 2;
+    private final WaitLimit waitLimit = new WaitLimit();
+    private final ArrayDeque<SessionQueue> ring = new ArrayDeque<>();
+    private final IdentityHashMap<PathSource.Backlog, SessionQueue> queuesBySession = new IdentityHashMap<>();
     private long lastBacklogMillis = Long.MIN_VALUE / 2;
     private long progressMillis = Long.MIN_VALUE / 2;
     private long progressCount;
@@ -63,11 +62,16 @@ final class AdmissionController {
 
     /** Records how long a new request has waited for the event loop. */
     void recordArrival(long arrivalMillis, long nowMillis) {
-        lastBacklogMillis = nowMillis - arrivalMillis > MIN_WAIT_MILLIS ? nowMillis : lastBacklogMillis;
+        lastBacklogMillis = nowMillis - arrivalMillis > WaitLimit.MIN_ROUND_MILLIS ? nowMillis : lastBacklogMillis;
     }
 
+    /** Returns whether requests wait for the window, or have waited for the event loop within the last round. */
     boolean hasBacklog(long nowMillis) {
-        return nowMillis - lastBacklogMillis < RECOVERY_MILLIS;
+        return hasWaitingRequests() || nowMillis - lastBacklogMillis < WaitLimit.MIN_ROUND_MILLIS;
+    }
+
+    boolean hasWaitingRequests() {
+        return !ring.isEmpty();
     }
 
     void recordRoundTrip(int millis) {
@@ -79,7 +83,7 @@ final class AdmissionController {
         queueDelayMillis = delayMillis;
         isTransportSlow = delayMillis >= (isTransportSlow ? FAST_DELAY_MILLIS : SLOW_DELAY_MILLIS);
         long elapsedMillis = nowMillis - progressMillis;
-        double spanMillis = roundTripMillis + MAX_TARGET_DELAY_MILLIS;
+        double spanMillis = roundTripMillis + TARGET_DELAY_MILLIS;
         if (elapsedMillis > spanMillis || recentAnswerCount == 0) {
             // The time before the first answer of a burst says nothing about its rate.
             recentAnswerCount = endedQuestionCount == progressCount ? 0 : 1;
@@ -93,7 +97,7 @@ final class AdmissionController {
         progressCount = endedQuestionCount;
         double rate = Math.max(recentAnswerCount / recentMillis, isTransportSlow ? 0 : INITIAL_QUESTIONS_PER_MILLI);
         double queueSize =
-                Math.min(rate * MAX_TARGET_DELAY_MILLIS, Math.max(rate * MIN_TARGET_DELAY_MILLIS, TARGET_QUEUE_SIZE));
+                Math.min(rate * TARGET_DELAY_MILLIS, Math.max(rate * MIN_TARGET_DELAY_MILLIS, TARGET_QUEUE_SIZE));
         windowSize = delayMillis < MIN_CONGESTED_DELAY_MILLIS
                 ? Long.MAX_VALUE
                 : Math.max(MIN_WINDOW_SIZE, (long) (rate * roundTripMillis + queueSize));
@@ -109,23 +113,60 @@ final class AdmissionController {
         return windowSize;
     }
 
-    /**
-     * Returns whether a request that has sent no question is refused, and counts it if so.
-     *
-     * @param expectedWaitMillis for a request that would be deferred now, how long the oldest deferred one has waited; else 0
-     */
-    boolean refuseRequest(long arrivalMillis, long deadlineMillis, long expectedWaitMillis, long nowMillis) {
-        boolean isRecent = nowMillis - lastRefusalMillis < RECOVERY_MILLIS;
-        boolean isOverloaded = isRecent && lastRefusalMillis - firstRefusalMillis >= OVERLOAD_MILLIS;
-        long roundMillis = Math.max(MIN_WAIT_MILLIS, (long) roundTripMillis + queueDelayMillis);
-        long maxWaitMillis = Math.max(
-                MIN_WAIT_MILLIS, deadlineMillis - arrivalMillis - (isOverloaded ? 5 * roundMillis / 2 : roundMillis));
-        boolean isRefused =
-                nowMillis - arrivalMillis > maxWaitMillis || (isOverloaded && 2 * expectedWaitMillis > maxWaitMillis);
-        if (isRefused) {
-            firstRefusalMillis = isRecent ? firstRefusalMillis : nowMillis;
-            lastRefusalMillis = nowMillis;
+    /** Returns the time that a question is expected to take. */
+    int getRoundMillis() {
+        return (int) roundTripMillis + queueDelayMillis;
+    }
+
+    /** Returns whether a request that has sent no question is refused. */
+    boolean isTooOld(long arrivalMillis, long nowMillis) {
+        return nowMillis - arrivalMillis > waitLimit.getMillis(getRoundMillis(), nowMillis);
+    }
+
+    void addRequest(PathSource.Backlog session, int slot, long arrivalMillis) {
+        SessionQueue queue = queuesBySession.get(session);
+        if (queue == null) {
+            queue = new SessionQueue(session, new LongArrayFIFOQueue());
+            queuesBySession.put(session, queue);
+            ring.add(queue);
         }
-        return isRefused;
+        queue.entries.enqueue(arrivalMillis << 32 | slot);
+    }
+
+    /** Removes the oldest request of the session whose turn it is, and returns its slot. One must be waiting. */
+    int pollRequest() {
+        SessionQueue queue = ring.remove();
+        int slot = (int) queue.entries.dequeueLong();
+        keepIfWaiting(queue);
+        if (ring.isEmpty()) {
+            waitLimit.recordEmptyQueue();
+        }
+        return slot;
+    }
+
+    /** Removes the requests that are too old, and passes their slots to {@code receiver}, which must not call back. */
+    void removeOldRequests(long nowMillis, IntConsumer receiver) {
+        if (ring.isEmpty()) {
+            waitLimit.recordEmptyQueue();
+            return;
+        }
+        int minArrivalMillis = (int) nowMillis - waitLimit.getMillis(getRoundMillis(), nowMillis);
+        for (int count = ring.size(); count > 0; count--) {
+            SessionQueue queue = ring.remove();
+            LongArrayFIFOQueue entries = queue.entries;
+            while (!entries.isEmpty() && (int) (entries.firstLong() >> 32) - minArrivalMillis < 0) {
+                waitLimit.recordRefusal(nowMillis);
+                receiver.accept((int) entries.dequeueLong());
+            }
+            keepIfWaiting(queue);
+        }
+    }
+
+    private void keepIfWaiting(SessionQueue queue) {
+        if (queue.entries.isEmpty()) {
+            queuesBySession.remove(queue.session);
+        } else {
+            ring.add(queue);
+        }
     }
 }

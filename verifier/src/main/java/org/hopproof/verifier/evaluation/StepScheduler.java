@@ -1,9 +1,9 @@
 package org.hopproof.verifier.evaluation;
 
-import it.unimi.dsi.fastutil.ints.IntArrayFIFOQueue;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntConsumer;
 import org.hopproof.verifier.fetch.LogReader;
 import org.hopproof.verifier.fetch.QuestionDispatcher;
 
@@ -16,8 +16,8 @@ public final class StepScheduler {
     /** The time that a second round gets besides its round trip, when a guessed end stays silent. */
     private static final int HEDGE_MARGIN_MILLIS = 60;
 
-    /** A source with fewer waiting paths is not deferred, even while others fill the window. */
-    private static final int GUARANTEED_PATH_COUNT = 16;
+    /** The retries that may be open while the window is full. */
+    private static final int GUARANTEED_RETRY_COUNT = 4;
 
     /** After this many steps, outcomes share a step, so that a long path cannot cause one for each of its ends. */
     private static final int MAX_IMMEDIATE_STEP_COUNT = 8;
@@ -39,6 +39,7 @@ public final class StepScheduler {
     private final Runnable stages;
     private final long maxWaitingBytes;
     private final AdmissionController admission = new AdmissionController();
+    private final IntConsumer oldRequestHandler = this::handleOldRequest;
     private final TimerWheel timers = new TimerWheel();
 
     /** Emptied in each run of the stages. The first {@link #polledCount} have had their step. */
@@ -46,12 +47,9 @@ public final class StepScheduler {
 
     private int polledCount;
 
-    /** In order of arrival. An entry counts only while its slot has {@link Evaluation#DEFERRED}. */
-    private final IntArrayFIFOQueue deferredSlots = new IntArrayFIFOQueue();
-
     private long wakeUpMillis = NEVER;
     private long progressMillis = Long.MIN_VALUE;
-    private long oldestDeferredMillis;
+    private long removalMillis = Long.MIN_VALUE;
     private long waitingBytes;
     private int backgroundCount;
     private int retryCount;
@@ -78,9 +76,16 @@ public final class StepScheduler {
         return backgroundCount < MAX_BACKGROUND_COUNT;
     }
 
-    /** A retry is never deferred, so at overloaded relays the retries of all sources share the guarantee of one. */
+    /** A retry is never deferred, so it must not take the window from the paths that wait for it. */
     public boolean acceptsRetry() {
-        return retryCount < (dispatcher.getFreeLookupCount() > 0 ? MAX_BACKGROUND_COUNT : GUARANTEED_PATH_COUNT);
+        boolean hasRoom = dispatcher.getFreeLookupCount() > 0 && !admission.hasWaitingRequests();
+        return retryCount < (hasRoom ? MAX_BACKGROUND_COUNT : GUARANTEED_RETRY_COUNT);
+    }
+
+    /** Returns the time that a question is expected to take. */
+    public int getRoundMillis() {
+        recordProgress();
+        return admission.getRoundMillis();
     }
 
     /** Returns whether new paths have lately waited neither for this event loop nor for the window. */
@@ -101,28 +106,16 @@ public final class StepScheduler {
     }
 
     /**
-     * Fills {@code batch} with the slots whose step is due, and returns their number. Deferred paths come first, as far as
-     * the window has room or they are to be refused.
+     * Fills {@code batch} with the slots whose step is due, and returns their number. Deferred paths come last, as far as the
+     * window has room, so that the second round of a begun path precedes them.
      */
     int pollBatch(int[] batch) {
         recordProgress();
-        int count = 0;
-        for (long room = getFreeWindowSize();
-                count < batch.length && !deferredSlots.isEmpty();
-                deferredSlots.dequeueInt()) {
-            evaluation.selectSlot(deferredSlots.firstInt());
-            if (evaluation.hasFlag(Evaluation.DEFERRED)) {
-                oldestDeferredMillis = evaluation.getArrivalMillis();
-                if (!refuseEvaluation() && room-- <= 0) {
-                    break;
-                }
-                evaluation.setFlags(Evaluation.DEFERRED, false);
-                evaluation.setFlags(Evaluation.RESUMED, true);
-                if (!evaluation.hasFlag(Evaluation.READY)) {
-                    batch[count++] = evaluation.getSlot();
-                }
-            }
+        removeOldRequests();
+        if (readySlots.isEmpty()) {
+            return pollDeferred(batch);
         }
+        int count = 0;
         for (; count < batch.length && polledCount < readySlots.size(); count++) {
             batch[count] = readySlots.getInt(polledCount++);
             evaluation.selectSlot(batch[count]);
@@ -136,34 +129,62 @@ public final class StepScheduler {
         return count;
     }
 
+    /** A path that has left the queue in another way still has an entry there, which lacks {@link Evaluation#DEFERRED}. */
+    private int pollDeferred(int[] batch) {
+        // A path asks about two ends in its first round.
+        long maxCount = Math.min(batch.length, (getFreeWindowSize() + 1) / 2);
+        int count = 0;
+        while (count < maxCount && admission.hasWaitingRequests()) {
+            evaluation.selectSlot(admission.pollRequest());
+            if (evaluation.hasFlag(Evaluation.DEFERRED)) {
+                evaluation.setFlags(Evaluation.DEFERRED, false);
+                evaluation.setFlags(Evaluation.RESUMED, true);
+                batch[count++] = evaluation.getSlot();
+            }
+        }
+        return count;
+    }
+
+    private void removeOldRequests() {
+        if (removalMillis != progressMillis) {
+            removalMillis = progressMillis;
+            admission.removeOldRequests(progressMillis, oldRequestHandler);
+        }
+    }
+
+    private void handleOldRequest(int slot) {
+        evaluation.selectSlot(slot);
+        if (evaluation.hasFlag(Evaluation.DEFERRED)) {
+            evaluation.setFlags(Evaluation.DEFERRED, false);
+            markReady();
+        }
+    }
+
     /** Returns whether a path that the cache does not decide is refused. */
     boolean refuseEvaluation() {
         if (evaluation.hasFlag(Evaluation.ADMITTED)) {
             return false;
         }
         long nowMillis = log.getNowMillis();
-        long expectedWaitMillis = 0;
         if (!evaluation.hasFlag(Evaluation.SUSPENDED)) {
             admission.recordArrival(evaluation.getArrivalMillis(), nowMillis);
             if (waitingBytes >= maxWaitingBytes) {
                 return true;
             }
-            expectedWaitMillis = !deferredSlots.isEmpty() && !isGuaranteed() ? nowMillis - oldestDeferredMillis : 0;
         }
-        return admission.refuseRequest(
-                evaluation.getArrivalMillis(), evaluation.getDeadlineMillis(), expectedWaitMillis, nowMillis);
+        return admission.isTooOld(evaluation.getArrivalMillis(), nowMillis);
     }
 
     /** Returns whether the path must wait for the window, and makes it wait if so. */
     boolean deferEvaluation() {
-        if (evaluation.hasFlag(Evaluation.ADMITTED | Evaluation.RESUMED) || isGuaranteed() || getFreeWindowSize() > 0) {
+        if (evaluation.hasFlag(Evaluation.ADMITTED | Evaluation.RESUMED)
+                || (getFreeWindowSize() > 0 && !admission.hasWaitingRequests())) {
             evaluation.setFlags(Evaluation.RESUMED | Evaluation.DEFERRED, false);
             return false;
         }
         if (!evaluation.hasFlag(Evaluation.DEFERRED)) {
-            oldestDeferredMillis = deferredSlots.isEmpty() ? evaluation.getArrivalMillis() : oldestDeferredMillis;
             evaluation.setFlags(Evaluation.DEFERRED, true);
-            deferredSlots.enqueue(evaluation.getSlot());
+            admission.addRequest(evaluation.getOwner().backlog, evaluation.getSlot(), evaluation.getArrivalMillis());
         }
         suspendEvaluation(NEVER);
         scheduleWakeUp(log.getNowMillis() + 1);
@@ -240,11 +261,6 @@ public final class StepScheduler {
         evaluation.setInt(Evaluation.CHARGED_BYTES, 0);
     }
 
-    /** Without the second condition, the guarantees of many sources would queue lookups without a bound. */
-    private boolean isGuaranteed() {
-        return evaluation.getOwner().backlog.size < GUARANTEED_PATH_COUNT && dispatcher.hasLookupReserve();
-    }
-
     private long getBackOffMillis() {
         return log.getNowMillis() + 2 + (log.getNowMillis() - evaluation.getArrivalMillis()) / 4;
     }
@@ -283,7 +299,6 @@ public final class StepScheduler {
     }
 
     private void countSuspended(int difference) {
-        evaluation.getOwner().backlog.size += difference;
         if (evaluation.hasFlag(Evaluation.RETRY)) {
             retryCount += difference;
         } else if (evaluation.isBackground()) {
@@ -340,7 +355,7 @@ public final class StepScheduler {
             stages.run();
         } finally {
             wakeUpMillis = NEVER;
-            if (!deferredSlots.isEmpty()) {
+            if (admission.hasWaitingRequests()) {
                 scheduleWakeUp(log.getNowMillis() + 1);
             } else if (!timers.isEmpty()) {
                 scheduleWakeUp(timers.getNextDueMillis());
