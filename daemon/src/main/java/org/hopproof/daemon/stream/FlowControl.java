@@ -11,8 +11,8 @@ import org.slf4j.LoggerFactory;
 /** Sends one connection's frames, counts its buffers, and pauses reading while they are too many. Thread-safe. */
 final class FlowControl {
     private static final Logger LOG = LoggerFactory.getLogger(FlowControl.class);
-    /** 200 ms of what the host can decide, since the time that an update waits in the socket escapes its deadline. */
-    private static final int MAX_QUEUED_BYTES = (Runtime.getRuntime().availableProcessors() < 4 ? 32 : 64) << 20;
+    /** The scheduler refuses requests before they take this much, so reading pauses only while a verifier loop stalls. */
+    private static final int MAX_QUEUED_BYTES = 64 << 20;
 
     private static final int MAX_UNSENT_BYTES = 4 << 20;
 
@@ -21,7 +21,9 @@ final class FlowControl {
 
     private final Channel channel;
     private final BufferBudget.Account account;
+    private final BufferBudget.Account refusedAccount;
     private final AtomicLong queuedBytes = new AtomicLong();
+    private final AtomicLong refusedBytes = new AtomicLong();
     private final AtomicLong unsentBytes = new AtomicLong();
     private final Runnable updateTask = this::updateReading;
 
@@ -29,10 +31,12 @@ final class FlowControl {
     private int inputBytes;
     private long lastWriteNanos = System.nanoTime();
 
-    FlowControl(Channel channel, BufferBudget budget) {
+    FlowControl(Channel channel, BufferBudget budget, BufferBudget refusedRouteBudget) {
         this.channel = channel;
         account = budget.openAccount(() -> abortConnection(
                 "the buffers of all stream clients are at their limit, and this client holds most", null));
+        refusedAccount = refusedRouteBudget.openAccount(() -> abortConnection(
+                "the refused routes of all stream clients are at their limit, and this client has most", null));
     }
 
     /** Returns whether the connection has ended, so that its requests and results can be dropped. */
@@ -42,7 +46,7 @@ final class FlowControl {
 
     /** Closes the socket at once, without the unsent frames. */
     void abortConnection(String cause, @Nullable Throwable failure) {
-        account.close();
+        close();
         LOG.warn("closing the stream connection from {}: {}", channel.remoteAddress(), cause, failure);
         // From the first handler, because TLS would wait to send its closing message.
         channel.eventLoop().execute(() -> {
@@ -55,6 +59,7 @@ final class FlowControl {
 
     void close() {
         account.close();
+        refusedAccount.close();
     }
 
     /** Records the buffer that holds an incomplete frame. Called on the channel's event loop. */
@@ -63,19 +68,36 @@ final class FlowControl {
         inputBytes = byteCount;
     }
 
-    void addBatch(ByteBuf batch) {
-        queuedBytes.addAndGet(batch.capacity());
-        account.addBytes(batch.capacity());
+    /** Records a change of the requests that wait for a verifier loop or for their turn on it. */
+    void addQueuedBytes(long byteCount) {
+        queuedBytes.addAndGet(byteCount);
+        account.addBytes(byteCount);
+        resumeIfReleased(byteCount);
+    }
+
+    /** Records a change of the refused routes that wait for their verdicts. */
+    void addRefusedBytes(long byteCount) {
+        refusedBytes.addAndGet(byteCount);
+        refusedAccount.addBytes(byteCount);
+        resumeIfReleased(byteCount);
     }
 
     void releaseBatch(ByteBuf batch) {
         int capacity = batch.capacity();
         batch.release();
-        queuedBytes.addAndGet(-capacity);
-        account.addBytes(-capacity);
-        if (!channel.config().isAutoRead() && !isClosed() && mayRead()) {
+        addQueuedBytes(-capacity);
+    }
+
+    private void resumeIfReleased(long byteCount) {
+        if (byteCount < 0 && !channel.config().isAutoRead() && !isClosed() && mayRead()) {
             channel.eventLoop().execute(updateTask);
         }
+    }
+
+    /** Returns whether a third more of the waiting requests would pause reading. */
+    boolean isQueueNearlyFull() {
+        long queued = queuedBytes.get();
+        return queued + queued / 3 > MAX_QUEUED_BYTES;
     }
 
     /** Takes ownership of {@code frames} and sends them. */
@@ -117,7 +139,10 @@ final class FlowControl {
     private boolean mayRead() {
         long queued = queuedBytes.get();
         long unsent = unsentBytes.get();
-        return queued <= MAX_QUEUED_BYTES && unsent <= MAX_UNSENT_BYTES && !account.isOverShare(queued + unsent);
+        return queued <= MAX_QUEUED_BYTES
+                && unsent <= MAX_UNSENT_BYTES
+                && !account.isOverShare(queued + unsent)
+                && !refusedAccount.isOverShare(refusedBytes.get());
     }
 
     /** Returns the time for which frames have waited while none was written. Called on the channel's event loop. */

@@ -7,13 +7,11 @@ import org.hopproof.gateway.client.Frames;
 /** Passes one connection's frames for one verifier loop to their {@link SessionGroup}. Runs on the connection's loop. */
 final class PartitionFeed {
     final SessionGroup group;
-    private final BatchQueue queue;
     private final FlowControl flow;
     private final FrameBuffer batch;
 
-    PartitionFeed(SessionGroup group, BatchQueue queue, FlowControl flow, ByteBufAllocator allocator) {
+    PartitionFeed(SessionGroup group, FlowControl flow, ByteBufAllocator allocator) {
         this.group = group;
-        this.queue = queue;
         this.flow = flow;
         batch = new FrameBuffer(allocator, this::submitBatch);
     }
@@ -35,9 +33,9 @@ final class PartitionFeed {
     }
 
     private void submitBatch(ByteBuf frames) {
-        long arrivalNanos = System.nanoTime();
-        flow.addBatch(frames);
-        queue.addBatch(() -> group.handleBatch(frames, arrivalNanos));
+        long arrivalNanos = group.loop.nanoClock.getAsLong();
+        flow.addQueuedBytes(frames.capacity());
+        group.loop.addBatch(() -> group.handleBatch(frames, arrivalNanos));
     }
 
     /** Drops the group's sessions with their watched routes. */
@@ -45,7 +43,7 @@ final class PartitionFeed {
         try {
             flush();
         } finally {
-            queue.addBatch(group::closeSessions);
+            group.loop.addBatch(group::closeSessions);
         }
     }
 }

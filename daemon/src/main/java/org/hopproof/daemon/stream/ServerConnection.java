@@ -87,7 +87,7 @@ final class ServerConnection extends FrameDecoder {
         this.channel = channel;
         this.authenticator = authenticator;
         this.limits = limits;
-        flow = new FlowControl(channel, server.bufferBudget);
+        flow = new FlowControl(channel, server.bufferBudget, server.refusedRouteBudget);
         replies = new FrameBuffer(channel.alloc(), flow::sendFrames);
         credentialVersion = authenticator.getCredentialVersion();
         ticker = channel.eventLoop()
@@ -198,8 +198,8 @@ final class ServerConnection extends FrameDecoder {
     }
 
     private PartitionFeed createFeed(EventLoop loop) {
-        SessionGroup group = new SessionGroup(loop, flow, channel.alloc(), version);
-        PartitionFeed feed = new PartitionFeed(group, server.getQueue(loop), flow, channel.alloc());
+        SessionGroup group = new SessionGroup(server.getRequestLoop(loop), flow, channel.alloc(), version);
+        PartitionFeed feed = new PartitionFeed(group, flow, channel.alloc());
         feeds.add(feed);
         return feed;
     }

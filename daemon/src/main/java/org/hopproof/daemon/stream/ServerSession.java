@@ -1,9 +1,15 @@
 package org.hopproof.daemon.stream;
 
+import static org.hopproof.core.crypto.Sha256.INT;
+import static org.hopproof.core.crypto.Sha256.LONG;
+
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import java.util.concurrent.TimeUnit;
 import org.hopproof.core.path.Update;
 import org.hopproof.core.verdict.Reason;
 import org.hopproof.core.verdict.Result;
+import org.hopproof.gateway.client.Frames;
+import org.hopproof.gateway.client.UpdateCodec;
 import org.hopproof.verifier.VerdictListener;
 import org.hopproof.verifier.VerifierClient;
 import org.hopproof.verifier.VerifierSession;
@@ -12,18 +18,32 @@ import org.jspecify.annotations.Nullable;
 /**
  * One partition of an authenticated session, on its verifier loop. Request ids and route ids may coincide, so single
  * verifications and watched routes use separate verifier sessions, each opened on first use.
+ *
+ * <p>Requests are begun or refused in the order of their arrival, so the frames of a route id stay in order.
  */
-final class ServerSession {
+final class ServerSession extends SessionScheduler.Client {
     private static final Result SUPERSEDED =
             Result.refuse(Reason.NONE, "the route was replaced or withdrawn before its verdict was ready");
+    private static final Result OVERLOADED = Result.refuse(Reason.OVERLOADED, null);
+
+    /** A waiting frame has its arrival in place of the session id. */
+    private static final int ARRIVAL_OFFSET = Frames.HEADER_LENGTH;
+
+    private static final long NO_REQUEST = -1;
+
+    /** In place of a request id: the route has been refused, so its first verdict is a change. */
+    private static final long RETRY = -2;
 
     final int id;
     private final SessionGroup group;
+    private final RequestLoop loop;
     private final VerifierClient client;
     private final RoutePartitioner partitioner;
     private final int partition;
+    private final FrameQueue waitingFrames;
     private @Nullable Requests requests;
     private @Nullable WatchedRoutes routes;
+    private @Nullable RefusedRoutes refusedRoutes;
 
     ServerSession(int id, SessionGroup group, VerifierClient client, RoutePartitioner partitioner, int partition) {
         this.id = id;
@@ -31,29 +51,177 @@ final class ServerSession {
         this.client = client;
         this.partitioner = partitioner;
         this.partition = partition;
+        loop = group.loop;
+        waitingFrames = new FrameQueue(group.allocator, group.flow::addQueuedBytes);
     }
 
-    void verify(int requestId, Update update, boolean withEvidence) {
+    /** Parses the frame from {@code start} to {@code end}, and passes it to the verifier. */
+    void beginRequest(byte[] frames, int start, int end, int arrivalMillis) {
+        int type = frames[start];
+        int body = start + Frames.HEADER_LENGTH;
+        if (type == Frames.VERIFY) {
+            verifyUpdate(frames, body, end, arrivalMillis);
+            return;
+        }
+        long routeId = (long) LONG.get(frames, body + (type == Frames.ANNOUNCE ? 8 : 4));
+        if (refusedRoutes != null) {
+            refusedRoutes.removeRoute(routeId);
+        }
+        if (type == Frames.ANNOUNCE) {
+            announceRoute(Integer.toUnsignedLong((int) INT.get(frames, body + 4)), frames, body, end, arrivalMillis);
+        } else if (routes != null) {
+            routes.withdraw(routeId, arrivalMillis);
+        }
+    }
+
+    /** Keeps the frame for this session's turn, and overwrites a part of it in {@code frames}. */
+    void queueRequest(byte[] frames, int start, int end, int arrivalMillis) {
+        INT.set(frames, start + ARRIVAL_OFFSET, arrivalMillis);
+        waitingFrames.addFrame(frames, start, end);
+        loop.scheduler.addRequest(this);
+    }
+
+    private void verifyUpdate(byte[] frames, int body, int end, int arrivalMillis) {
+        int requestId = (int) INT.get(frames, body + 4);
+        String error = UpdateCodec.readUpdate(frames, body + 8, end, loop.update);
+        if (error == null) {
+            getRequests()
+                    .getBatchSession(arrivalMillis)
+                    .verify(requestId, loop.update, UpdateCodec.isEvidenceRequested(frames, body + 8));
+        } else {
+            group.writeFrame(Frames.RESULT, id, requestId, 0, Result.refuse(Reason.MALFORMED_PATH, error));
+        }
+    }
+
+    private void announceRoute(long requestId, byte[] frames, int body, int end, int arrivalMillis) {
+        long routeId = (long) LONG.get(frames, body + 8);
+        String error = UpdateCodec.readUpdate(frames, body + 16, end, loop.update);
+        if (error == null) {
+            getRoutes().announce(requestId, routeId, loop.update, arrivalMillis);
+        } else {
+            getRoutes().withdraw(routeId, arrivalMillis);
+            writeRouteResult(requestId, routeId, Result.refuse(Reason.MALFORMED_PATH, error));
+        }
+    }
+
+    private void writeRouteResult(long requestId, long routeId, Result result) {
+        if (requestId >= 0) {
+            group.writeFrame(Frames.ROUTE_RESULT, id, (int) requestId, routeId, result);
+        } else if (requestId == RETRY
+                && (result.reason != Reason.OVERLOADED || result.detail != null || result.leakProven)) {
+            group.writeFrame(Frames.VERDICT_CHANGE, id, 0, routeId, result);
+        }
+    }
+
+    @Override
+    int getWaitingCount() {
+        return waitingFrames.getSize();
+    }
+
+    @Override
+    int getFirstArrivalMillis() {
+        return waitingFrames.peekInt(ARRIVAL_OFFSET);
+    }
+
+    @Override
+    boolean isShortOfMemory() {
+        return group.flow.isQueueNearlyFull();
+    }
+
+    @Override
+    int getRoundMillis() {
+        Binding binding = Frames.getType(waitingFrames.peekInt(0)) == Frames.VERIFY ? getRequests() : getRoutes();
+        return binding.session.getRoundMillis();
+    }
+
+    @Override
+    void beginFirstRequest() {
+        try {
+            int length = waitingFrames.pollFrame(loop.frame);
+            if (!group.flow.isClosed()) {
+                beginRequest(loop.frame, 0, length, (int) INT.get(loop.frame, ARRIVAL_OFFSET));
+            }
+        } catch (RuntimeException | Error e) {
+            group.reportFailure(e);
+        }
+    }
+
+    /** A withdrawal is not refused, since it costs no more than a refusal. */
+    @Override
+    void refuseFirstRequest() {
+        try {
+            byte[] frame = loop.frame;
+            int length = waitingFrames.pollFrame(frame);
+            int arrivalMillis = (int) INT.get(frame, ARRIVAL_OFFSET);
+            int requestId = (int) INT.get(frame, Frames.HEADER_LENGTH + 4);
+            if (frame[0] == Frames.WITHDRAW) {
+                beginRequest(frame, 0, length, arrivalMillis);
+            } else if (frame[0] == Frames.VERIFY) {
+                getRequests().session.countRefusal(false);
+                group.writeFrame(Frames.RESULT, id, requestId, 0, OVERLOADED);
+            } else if (!group.flow.isClosed()) {
+                long routeId = (long) LONG.get(frame, Frames.HEADER_LENGTH + 8);
+                // The changes of the replaced route would otherwise be taken for those of this one.
+                getRoutes().withdraw(routeId, arrivalMillis);
+                getRoutes().session.countRefusal(true);
+                getRefusedRoutes().addRoute(frame, length);
+                group.writeFrame(Frames.ROUTE_RESULT, id, requestId, routeId, OVERLOADED);
+            }
+        } catch (RuntimeException | Error e) {
+            group.reportFailure(e);
+        }
+    }
+
+    @Override
+    boolean hasRefusedRoutes() {
+        return refusedRoutes != null && !refusedRoutes.isEmpty();
+    }
+
+    @Override
+    boolean acceptsRetry(boolean isForced) {
+        return !group.flow.isCongested() && (isForced || getRoutes().session.hasSpareCapacity());
+    }
+
+    @Override
+    void retryFirstRoute() {
+        try {
+            int length = getRefusedRoutes().pollRoute(loop.frame);
+            if (length > 0 && !group.flow.isClosed()) {
+                int nowMillis = SessionScheduler.toMillis(loop.getPassStartNanos());
+                announceRoute(RETRY, loop.frame, Frames.HEADER_LENGTH, length, nowMillis);
+            }
+        } catch (RuntimeException | Error e) {
+            group.reportFailure(e);
+        }
+    }
+
+    private Requests getRequests() {
         if (requests == null) {
             requests = new Requests();
         }
-        requests.getBatchSession().verify(requestId, update, withEvidence);
+        return requests;
     }
 
-    void announce(int requestId, long routeId, Update update) {
+    private WatchedRoutes getRoutes() {
         if (routes == null) {
             routes = new WatchedRoutes();
         }
-        routes.announce(requestId, partitioner.toLocalId(routeId), update);
+        return routes;
     }
 
-    void withdraw(long routeId) {
-        if (routes != null) {
-            routes.withdraw(partitioner.toLocalId(routeId));
+    private RefusedRoutes getRefusedRoutes() {
+        if (refusedRoutes == null) {
+            refusedRoutes = new RefusedRoutes(new FrameQueue(group.allocator, group.flow::addRefusedBytes));
         }
+        return refusedRoutes;
     }
 
     void close() {
+        loop.scheduler.removeRequests(waitingFrames.getSize());
+        waitingFrames.clear();
+        if (refusedRoutes != null) {
+            refusedRoutes.clear();
+        }
         if (requests != null) {
             requests.session.close();
         }
@@ -64,76 +232,117 @@ final class ServerSession {
 
     /** A verifier session and its listener. */
     abstract class Binding implements VerdictListener {
-        final VerifierSession session = client.openSession(group.eventLoop, this);
+        final VerifierSession session = client.openSession(loop.eventLoop, this);
         private boolean isInBatch;
+        private int batchArrivalMillis;
 
-        VerifierSession getBatchSession() {
-            if (!isInBatch) {
-                isInBatch = true;
-                session.beginBatch(group.joinBatch(this));
+        VerifierSession getBatchSession(int arrivalMillis) {
+            if (!isInBatch || arrivalMillis != batchArrivalMillis) {
+                beginBatch(arrivalMillis);
             }
             return session;
         }
 
+        private void beginBatch(int arrivalMillis) {
+            if (!isInBatch) {
+                isInBatch = true;
+                loop.addBinding(this);
+            }
+            batchArrivalMillis = arrivalMillis;
+            long passNanos = loop.getPassStartNanos();
+            int ageMillis = SessionScheduler.toMillis(passNanos) - arrivalMillis;
+            session.beginBatch(passNanos - TimeUnit.MILLISECONDS.toNanos(ageMillis));
+        }
+
         void endBatch() {
             isInBatch = false;
-            session.endBatch();
+            try {
+                session.endBatch();
+            } catch (RuntimeException | Error e) {
+                group.reportFailure(e);
+            }
+        }
+
+        void refundIfCached() {
+            if (loop.isInPass()) {
+                refundCredit();
+            }
         }
     }
 
     private final class Requests extends Binding {
         @Override
         public void onVerdict(long requestId, Result result) {
-            group.writeResult(id, (int) requestId, result);
+            refundIfCached();
+            group.writeFrame(Frames.RESULT, id, (int) requestId, 0, result);
         }
     }
 
     private final class WatchedRoutes extends Binding {
-        private static final long NO_REQUEST = -1;
-
-        /** The unsigned request id of each announce that has no result yet, by local route id. */
+        /** By local route id, the unsigned request id or {@link #RETRY} of each announce that has no result yet. */
         private final Long2LongOpenHashMap requestIds = new Long2LongOpenHashMap();
+
+        /** The announce that the verifier is handling. It enters {@link #requestIds} only if its result comes later. */
+        private long currentRequestId = NO_REQUEST;
+
+        private long currentLocalId;
+        private long currentRouteId;
 
         WatchedRoutes() {
             requestIds.defaultReturnValue(NO_REQUEST);
         }
 
-        void announce(int requestId, long localId, Update update) {
-            VerifierSession batchSession = getBatchSession();
-            writeResult(requestIds.put(localId, Integer.toUnsignedLong(requestId)), localId, SUPERSEDED);
-            batchSession.announce(localId, update);
+        void announce(long requestId, long routeId, Update update, int arrivalMillis) {
+            VerifierSession batchSession = getBatchSession(arrivalMillis);
+            currentLocalId = partitioner.toLocalId(routeId);
+            supersedeAnnounce(currentLocalId, routeId);
+            currentRouteId = routeId;
+            currentRequestId = requestId;
+            batchSession.announce(currentLocalId, update);
+            if (currentRequestId != NO_REQUEST) {
+                requestIds.put(currentLocalId, requestId);
+                currentRequestId = NO_REQUEST;
+            }
         }
 
-        void withdraw(long localId) {
-            VerifierSession batchSession = getBatchSession();
-            writeResult(requestIds.remove(localId), localId, SUPERSEDED);
+        void withdraw(long routeId, int arrivalMillis) {
+            VerifierSession batchSession = getBatchSession(arrivalMillis);
+            long localId = partitioner.toLocalId(routeId);
+            supersedeAnnounce(localId, routeId);
             batchSession.withdraw(localId);
+        }
+
+        private void supersedeAnnounce(long localId, long routeId) {
+            long requestId = requestIds.remove(localId);
+            if (requestId >= 0) {
+                writeRouteResult(requestId, routeId, SUPERSEDED);
+            }
         }
 
         @Override
         public void onVerdict(long localId, Result result) {
-            writeResult(requestIds.remove(localId), localId, result);
+            refundIfCached();
+            if (currentRequestId != NO_REQUEST && localId == currentLocalId) {
+                writeRouteResult(currentRequestId, currentRouteId, result);
+                currentRequestId = NO_REQUEST;
+            } else {
+                writeRouteResult(requestIds.remove(localId), partitioner.toRouteId(partition, localId), result);
+            }
         }
 
         @Override
         public void onVerdictChange(long localId, Result result) {
-            group.writeVerdictChange(id, partitioner.toRouteId(partition, localId), result);
+            group.writeFrame(Frames.VERDICT_CHANGE, id, 0, partitioner.toRouteId(partition, localId), result);
         }
 
         @Override
         public void onSessionAbort(String cause) {
-            group.abortConnection(cause);
+            group.flow.abortConnection(cause, null);
         }
 
         @Override
         public boolean isCongested() {
-            return group.isCongested();
-        }
-
-        private void writeResult(long requestId, long localId, Result result) {
-            if (requestId != NO_REQUEST) {
-                group.writeRouteResult(id, (int) requestId, partitioner.toRouteId(partition, localId), result);
-            }
+            return group.flow.isCongested();
         }
     }
 }

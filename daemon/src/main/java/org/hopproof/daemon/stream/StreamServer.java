@@ -1,5 +1,6 @@
 package org.hopproof.daemon.stream;
 
+import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
 import io.netty.channel.group.ChannelGroup;
@@ -13,6 +14,7 @@ import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.LongSupplier;
 import org.hopproof.net.Address;
 import org.hopproof.net.Identity;
 import org.hopproof.net.PinnedTls;
@@ -24,8 +26,8 @@ import org.jspecify.annotations.Nullable;
  * Serves the router stream protocol. Thread-safe.
  *
  * <p>A connection's event loop decrypts, authenticates and splits the frames by the event loop of their partition
- * ({@link ServerConnection}). Each verifier loop takes the batches from its {@link BatchQueue}, decodes them and encodes
- * the results ({@link SessionGroup}). Threads exchange whole buffers, never single updates.
+ * ({@link ServerConnection}). Each verifier loop takes the batches ({@link RequestLoop}), decodes them and encodes
+ * the results ({@link SessionGroup}). Past its capacity, the {@link SessionScheduler} chooses. Threads exchange whole buffers, never single updates.
  */
 public final class StreamServer implements AutoCloseable {
     /** Checks a session's credential. Called on the connections' event loops; must not block. */
@@ -53,13 +55,21 @@ public final class StreamServer implements AutoCloseable {
 
     private static final int MAX_CONSOLIDATED_FLUSHES = 64;
 
+    /** Reading pauses at half of that budget, so the requests that are queued by then cannot exceed it. */
+    private static final int REFUSED_BYTES_PER_BUFFER_BYTE = 4;
+
+    /** A poll empties a full socket buffer of 6 MiB, since the time that an update waits there escapes its deadline. */
+    private static final int MAX_READS_PER_POLL = 128;
+
     final BufferBudget bufferBudget;
+    final BufferBudget refusedRouteBudget;
     final SessionRegistry sessionRegistry;
     final CredentialShares connectionShares = new CredentialShares("connections");
     private final Authenticator authenticator;
     private final StreamLimits limits;
+    private final LongSupplier nanoClock;
     private final SslContext tls;
-    private final Map<EventLoop, BatchQueue> queues = new ConcurrentHashMap<>();
+    private final Map<EventLoop, RequestLoop> requestLoops = new ConcurrentHashMap<>();
     private final ChannelGroup connections = new DefaultChannelGroup(ImmediateEventExecutor.INSTANCE, true);
     private final Set<Channel> unauthenticated = new LinkedHashSet<>();
     private final Channel listener;
@@ -67,15 +77,22 @@ public final class StreamServer implements AutoCloseable {
     /** Binds {@code address}. The caller keeps ownership of {@code transport}. */
     public static StreamServer start(
             Transport transport, Address address, Identity identity, Authenticator authenticator) throws IOException {
-        return new StreamServer(transport, address, identity, authenticator, StreamLimits.DEFAULT);
+        return new StreamServer(transport, address, identity, authenticator, StreamLimits.DEFAULT, System::nanoTime);
     }
 
     StreamServer(
-            Transport transport, Address address, Identity identity, Authenticator authenticator, StreamLimits limits)
+            Transport transport,
+            Address address,
+            Identity identity,
+            Authenticator authenticator,
+            StreamLimits limits,
+            LongSupplier nanoClock)
             throws IOException {
         this.authenticator = authenticator;
         this.limits = limits;
+        this.nanoClock = nanoClock;
         bufferBudget = new BufferBudget(limits.maxBufferBytes());
+        refusedRouteBudget = new BufferBudget(REFUSED_BYTES_PER_BUFFER_BYTE * limits.maxBufferBytes());
         sessionRegistry = new SessionRegistry(limits.maxSessionCount());
         tls = PinnedTls.createServerContext(identity, null);
         listener = transport.listen(address, this::acceptConnection);
@@ -88,6 +105,8 @@ public final class StreamServer implements AutoCloseable {
 
     private void acceptConnection(Channel channel) {
         addUnauthenticated(channel);
+        channel.config()
+                .setRecvByteBufAllocator(new AdaptiveRecvByteBufAllocator().maxMessagesPerRead(MAX_READS_PER_POLL));
         channel.closeFuture().addListener(ignored -> removeUnauthenticated(channel));
         channel.pipeline()
                 .addLast(
@@ -111,8 +130,8 @@ public final class StreamServer implements AutoCloseable {
         unauthenticated.remove(channel);
     }
 
-    BatchQueue getQueue(EventLoop verifierLoop) {
-        return queues.computeIfAbsent(verifierLoop, BatchQueue::new);
+    RequestLoop getRequestLoop(EventLoop verifierLoop) {
+        return requestLoops.computeIfAbsent(verifierLoop, loop -> new RequestLoop(loop, nanoClock));
     }
 
     /** Stops listening and closes every connection. */

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicLong;
 import org.hopproof.core.path.Update;
 import org.hopproof.core.policy.Policy;
 import org.hopproof.core.verdict.Answer;
@@ -26,11 +27,18 @@ final class ScriptedVerifier implements Verifier {
     static final int SILENT_ASN = 666;
     static final int FAILING_ASN = 667;
 
+    /** The time by which each request advances the server's clock. */
+    volatile long requestNanos;
+
+    volatile boolean hasSpareCapacity = true;
+    final AtomicLong refusalCount = new AtomicLong();
+    private final AtomicLong clockNanos;
     private final int asn;
     private final List<EventLoop> eventLoops;
     private final List<Session> sessions = new CopyOnWriteArrayList<>();
 
-    ScriptedVerifier(int asn, List<EventLoop> eventLoops) {
+    ScriptedVerifier(int asn, List<EventLoop> eventLoops, AtomicLong clockNanos) {
+        this.clockNanos = clockNanos;
         this.asn = asn;
         this.eventLoops = eventLoops;
     }
@@ -125,6 +133,7 @@ final class ScriptedVerifier implements Verifier {
             if (!eventLoop.inEventLoop() || !isInBatch) {
                 throw new IllegalStateException("a session was used outside its event loop or outside a batch");
             }
+            clockNanos.addAndGet(requestNanos);
             if (update.path[0] != SILENT_ASN) {
                 listener.onVerdict(requestId, createEcho(update));
             }
@@ -149,6 +158,16 @@ final class ScriptedVerifier implements Verifier {
         @Override
         public void withdraw(long routeId) {
             routes.remove(routeId);
+        }
+
+        @Override
+        public boolean hasSpareCapacity() {
+            return hasSpareCapacity;
+        }
+
+        @Override
+        public void countRefusal(boolean isWatched) {
+            refusalCount.incrementAndGet();
         }
 
         @Override

@@ -13,6 +13,7 @@ import java.security.GeneralSecurityException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManager;
@@ -26,21 +27,30 @@ final class StreamFixture implements AutoCloseable {
     static final int NETWORK_COUNT = 6;
     static final Identity IDENTITY = Identity.generate();
 
+    /** The server's clock, which stands still unless a verifier has a {@link ScriptedVerifier#requestNanos}. */
+    final AtomicLong clockNanos = new AtomicLong();
+
     final Transport transport = new Transport("test-server", 3, Transport.Interceptor.NONE);
     final List<ScriptedVerifier> verifiers = IntStream.rangeClosed(1, NETWORK_COUNT)
-            .mapToObj(asn -> new ScriptedVerifier(asn, rotateEventLoops(asn)))
+            .mapToObj(asn -> new ScriptedVerifier(asn, rotateEventLoops(asn), clockNanos))
             .toList();
     final StreamServer server;
 
     StreamFixture(StreamLimits limits) throws IOException {
+        this(limits, null);
+    }
+
+    /** With a {@code connectionTransport}, the connections do not run on the verifiers' event loops. */
+    StreamFixture(StreamLimits limits, Transport connectionTransport) throws IOException {
         server = new StreamServer(
-                transport,
+                connectionTransport == null ? transport : connectionTransport,
                 new Address("127.0.0.1", 0),
                 IDENTITY,
                 (asn, credential) -> asn >= 1 && asn <= NETWORK_COUNT && credential.equals("secret-" + asn)
                         ? verifiers.get(asn - 1)
                         : null,
-                limits);
+                limits,
+                clockNanos::get);
     }
 
     private List<EventLoop> rotateEventLoops(int distance) {
