@@ -23,6 +23,7 @@ import picocli.CommandLine.Spec;
             InterfacesCommand.class,
             CollusionCommand.class,
             FaultsCommand.class,
+            HostOverloadCommand.class,
             LogBenchCommand.class,
             RelaysCommand.class
         })
