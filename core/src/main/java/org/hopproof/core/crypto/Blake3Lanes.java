@@ -1,0 +1,209 @@
+package org.hopproof.core.crypto;
+
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import org.hopproof.simd.ScalarBlake3;
+import org.hopproof.simd.VectorBlake3;
+
+/**
+ * BLAKE3 of one input of at most 64 bytes in each lane, with any 64 bytes of its extended output. An instance with one
+ * lane is the scalar path, so callers are written once for every lane count. Keys, messages and counters keep their
+ * values between compressions, and unused lanes compute on stale data. Not thread-safe.
+ *
+ * <p>Words are little-endian. In an {@code int[]}, word {@code w} of lane {@code l} is at {@code w * laneCount + l}.
+ */
+public final class Blake3Lanes {
+    public static final int HASH_LENGTH = 32;
+    public static final int HASH_WORD_COUNT = 8;
+    public static final int BLOCK_LENGTH = 64;
+    public static final int BLOCK_WORD_COUNT = 16;
+
+    public static final VarHandle INT = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
+    public static final VarHandle LONG = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+
+    private static final int[] IV = {
+        0x6A09E667, 0xBB67AE85, 0x3C6EF372, 0xA54FF53A, 0x510E527F, 0x9B05688C, 0x1F83D9AB, 0x5BE0CD19
+    };
+
+    /** CHUNK_START, CHUNK_END and ROOT. */
+    private static final int SINGLE_BLOCK_FLAGS = 1 | 2 | 8;
+
+    private static final int KEYED_HASH = 16;
+    private static final int DERIVE_KEY_CONTEXT = 32;
+    private static final int DERIVE_KEY_MATERIAL = 64;
+    private static final int COUNTER_WORD = 12;
+    private static final int LENGTH_WORD = 14;
+    private static final int FLAGS_WORD = 15;
+
+    private final int laneCount;
+    private final int[] state;
+    private final int[] message;
+    private final int[] output;
+    private final int[] siblings;
+    private final int[] rightMasks;
+
+    private Blake3Lanes(int laneCount, int[] key, int inputLength, int modeFlag) {
+        if (inputLength < 0 || inputLength > BLOCK_LENGTH) {
+            throw new IllegalArgumentException("inputLength " + inputLength + " is outside 0 to " + BLOCK_LENGTH);
+        }
+        if (laneCount != 1 && laneCount != VectorSupport.getLaneCount()) {
+            throw new IllegalArgumentException("laneCount " + laneCount + " is not supported by this JVM");
+        }
+        this.laneCount = laneCount;
+        state = new int[BLOCK_WORD_COUNT * laneCount];
+        message = new int[state.length];
+        output = new int[state.length];
+        siblings = new int[HASH_WORD_COUNT * laneCount];
+        rightMasks = new int[laneCount];
+        for (int word = 0; word < COUNTER_WORD; word++) {
+            fillKeyWord(word, word < HASH_WORD_COUNT ? key[word] : IV[word - HASH_WORD_COUNT]);
+        }
+        fillKeyWord(LENGTH_WORD, inputLength);
+        fillKeyWord(FLAGS_WORD, SINGLE_BLOCK_FLAGS | modeFlag);
+    }
+
+    /** Returns {@code keyed_hash} with a key of zeros. Message bytes from {@code inputLength} on must stay zero. */
+    public static Blake3Lanes createKeyedHash(int laneCount, int inputLength) {
+        return new Blake3Lanes(laneCount, new int[HASH_WORD_COUNT], inputLength, KEYED_HASH);
+    }
+
+    /** Returns {@code derive_key} for a {@code context} of at most 64 bytes. The message is the key material. */
+    public static Blake3Lanes createKeyDerivation(int laneCount, String context, int inputLength) {
+        byte[] contextBytes = context.getBytes(StandardCharsets.UTF_8);
+        Blake3Lanes contextHash = new Blake3Lanes(1, IV, contextBytes.length, DERIVE_KEY_CONTEXT);
+        byte[] block = Arrays.copyOf(contextBytes, BLOCK_LENGTH);
+        contextHash.setMessageBytes(0, 0, block, 0);
+        contextHash.setMessageBytes(0, HASH_WORD_COUNT, block, HASH_LENGTH);
+        contextHash.compress();
+        return new Blake3Lanes(laneCount, contextHash.output, inputLength, DERIVE_KEY_MATERIAL);
+    }
+
+    public int getLaneCount() {
+        return laneCount;
+    }
+
+    public void setKeyWord(int lane, int word, int value) {
+        state[word * laneCount + lane] = value;
+    }
+
+    public void fillKeyWord(int word, int value) {
+        Arrays.fill(state, word * laneCount, (word + 1) * laneCount, value);
+    }
+
+    /** Sets the key of every lane to the 32 bytes of {@code key}. */
+    public void fillKey(byte[] key) {
+        for (int word = 0; word < HASH_WORD_COUNT; word++) {
+            fillKeyWord(word, (int) INT.get(key, word * Integer.BYTES));
+        }
+    }
+
+    /** Selects the output bytes from {@code 64 * blockIndex} on. */
+    public void setOutputBlock(int lane, int blockIndex) {
+        state[COUNTER_WORD * laneCount + lane] = blockIndex;
+    }
+
+    public void setMessageWord(int lane, int word, int value) {
+        message[word * laneCount + lane] = value;
+    }
+
+    public void fillMessageWord(int word, int value) {
+        Arrays.fill(message, word * laneCount, (word + 1) * laneCount, value);
+    }
+
+    /** Sets two words. */
+    public void setMessageLong(int lane, int firstWord, long value) {
+        writeWordPair(value, message, firstWord * laneCount + lane);
+    }
+
+    /** Sets 8 words from the 32 bytes at {@code offset}. */
+    public void setMessageBytes(int lane, int firstWord, byte[] bytes, int offset) {
+        transposeHash(bytes, offset, message, firstWord * laneCount + lane);
+    }
+
+    /** Sets the first {@code wordCount} words of every lane from {@code words}. */
+    public void setMessages(int[] words, int offset, int wordCount) {
+        System.arraycopy(words, offset, message, 0, wordCount * laneCount);
+    }
+
+    /** Sets the words from {@code firstWord} on to zero in every lane. */
+    public void clearMessages(int firstWord) {
+        Arrays.fill(message, firstWord * laneCount, message.length, 0);
+    }
+
+    /** Sets the input of {@link #compressParents}. {@code childBit} is 1 if the lane's last hash is the right child. */
+    public void setSibling(int lane, int childBit, byte[] bytes, int offset) {
+        rightMasks[lane] = -childBit;
+        transposeHash(bytes, offset, siblings, lane);
+    }
+
+    public void compress() {
+        if (laneCount == 1) {
+            ScalarBlake3.compress(state, message, output);
+        } else {
+            VectorBlake3.compress(state, message, output);
+        }
+    }
+
+    /** Replaces each message with the lane's last hash and its sibling, and compresses it. */
+    public void compressParents() {
+        if (laneCount == 1) {
+            ScalarBlake3.orderChildren(output, siblings, rightMasks, message);
+        } else {
+            VectorBlake3.orderChildren(output, siblings, rightMasks, message);
+        }
+        compress();
+    }
+
+    public int getOutputWord(int lane, int word) {
+        return output[word * laneCount + lane];
+    }
+
+    /** Returns two words. */
+    public long getOutputLong(int lane, int firstWord) {
+        int index = firstWord * laneCount + lane;
+        return Integer.toUnsignedLong(output[index]) | (long) output[index + laneCount] << Integer.SIZE;
+    }
+
+    /** Copies the first {@code wordCount} output words of every lane to {@code words}. */
+    public void copyOutputs(int[] words, int offset, int wordCount) {
+        System.arraycopy(output, 0, words, offset, wordCount * laneCount);
+    }
+
+    /** Writes 4 output words to the 16 bytes at {@code offset}. */
+    public void writeOutput(int lane, int firstWord, byte[] bytes, int offset) {
+        LONG.set(bytes, offset, getOutputLong(lane, firstWord));
+        LONG.set(bytes, offset + Long.BYTES, getOutputLong(lane, firstWord + 2));
+    }
+
+    /** XORs 4 output words into the 16 bytes at {@code offset}. */
+    public void xorOutput(int lane, int firstWord, byte[] bytes, int offset) {
+        int next = offset + Long.BYTES;
+        LONG.set(bytes, offset, (long) LONG.get(bytes, offset) ^ getOutputLong(lane, firstWord));
+        LONG.set(bytes, next, (long) LONG.get(bytes, next) ^ getOutputLong(lane, firstWord + 2));
+    }
+
+    /** Returns whether the lane's hash is the 32 bytes at {@code offset}. */
+    public boolean hasHash(int lane, byte[] bytes, int offset) {
+        long difference = 0;
+        for (int word = 0; word < HASH_WORD_COUNT; word += 2) {
+            difference |= getOutputLong(lane, word) ^ (long) LONG.get(bytes, offset + word * Integer.BYTES);
+        }
+        return difference == 0;
+    }
+
+    /** Unrolled, because without uncommon traps the range checks of a short loop cost more than its body. */
+    private void transposeHash(byte[] bytes, int offset, int[] words, int index) {
+        writeWordPair((long) LONG.get(bytes, offset), words, index);
+        writeWordPair((long) LONG.get(bytes, offset + Long.BYTES), words, index + 2 * laneCount);
+        writeWordPair((long) LONG.get(bytes, offset + 2 * Long.BYTES), words, index + 4 * laneCount);
+        writeWordPair((long) LONG.get(bytes, offset + 3 * Long.BYTES), words, index + 6 * laneCount);
+    }
+
+    private void writeWordPair(long pair, int[] words, int index) {
+        words[index] = (int) pair;
+        words[index + laneCount] = (int) (pair >>> Integer.SIZE);
+    }
+}

@@ -1,0 +1,31 @@
+package org.hopproof.core.proof;
+
+/**
+ * Orders up to 64 batch indices by descending depth, without comparisons. Lanes that are filled in this order have
+ * similar depths, and the unfinished ones are always a prefix. Not thread-safe.
+ */
+public final class DepthOrder {
+    /** For each depth, a bit for each index. */
+    private final long[] indexMasks = new long[Integer.SIZE];
+
+    private int depthMask;
+
+    public void addIndex(int index, int depth) {
+        indexMasks[depth] |= 1L << index;
+        depthMask |= 1 << depth;
+    }
+
+    /** Removes every index, writes the matching elements of {@code source} to {@code target}, and returns their count. */
+    public <T> int drainElements(T[] source, T[] target) {
+        int count = 0;
+        while (depthMask != 0) {
+            int depth = Integer.SIZE - 1 - Integer.numberOfLeadingZeros(depthMask);
+            for (long mask = indexMasks[depth]; mask != 0; mask &= mask - 1) {
+                target[count++] = source[Long.numberOfTrailingZeros(mask)];
+            }
+            indexMasks[depth] = 0;
+            depthMask ^= 1 << depth;
+        }
+        return count;
+    }
+}

@@ -1,0 +1,135 @@
+package org.hopproof.core.proof;
+
+import java.util.Arrays;
+import java.util.Objects;
+import org.hopproof.core.crypto.Blake3Lanes;
+import org.hopproof.core.crypto.LaneSelector;
+
+/**
+ * Checks up to {@link #CAPACITY} proofs of any trees together, one in each lane. It reads them in place, allocates
+ * nothing, and is not thread-safe.
+ */
+public final class ProofBatch {
+    public static final int CAPACITY = Long.SIZE;
+
+    private static final class Entry {
+        final LeafAddress address = new LeafAddress();
+        final int index;
+        byte[] bytes = new byte[0];
+        int offset;
+        int depth;
+        int maxType;
+
+        Entry(int index) {
+            this.index = index;
+        }
+    }
+
+    private final LaneSelector selector;
+    private final PeerLocks peerLocks = new PeerLocks();
+    private final DepthOrder order = new DepthOrder();
+    private final Entry[] entries = new Entry[CAPACITY];
+    private final Entry[] sortedEntries = new Entry[CAPACITY];
+    private int size;
+
+    public ProofBatch(LaneSelector.Mode mode) {
+        selector = new LaneSelector(mode, TreeHashes::createLanes);
+        Arrays.setAll(entries, Entry::new);
+    }
+
+    public int getSize() {
+        return size;
+    }
+
+    /**
+     * Adds a proof, and returns its index in the batch. A subject without a leaf, or a {@code length} other than {@link
+     * LeafAddress#getProofLength}, makes it invalid. The bytes and the root are not read before {@link #verifyProofs}.
+     *
+     * @param allowsPeerKey whether the type may be {@link Proofs#PEER}
+     * @throws IllegalStateException if the batch is full
+     */
+    public int addProof(LeafAddress address, boolean allowsPeerKey, byte[] bytes, int offset, int length) {
+        Objects.checkFromIndexSize(offset, length, bytes.length);
+        int index = addRejectedProof();
+        if (address.hasLeaf() && length == address.getProofLength()) {
+            Entry entry = entries[index];
+            entry.address.copyFrom(address);
+            entry.bytes = bytes;
+            entry.offset = offset;
+            entry.depth = TreeShape.getDepth(address.position);
+            entry.maxType = allowsPeerKey ? Proofs.PEER : Proofs.PROVIDER;
+            order.addIndex(index, entry.depth);
+        }
+        return index;
+    }
+
+    /** Takes an index for a proof that the caller has already rejected. */
+    public int addRejectedProof() {
+        if (size == CAPACITY) {
+            throw new IllegalStateException("the batch already has " + CAPACITY + " proofs");
+        }
+        return size++;
+    }
+
+    /** Empties the batch. Bit {@code i} of the result is set if the proof with index {@code i} is valid. */
+    public long verifyProofs() {
+        int count = order.drainElements(entries, sortedEntries);
+        size = 0;
+        long validMask = 0;
+        for (int first = 0; first < count; ) {
+            Blake3Lanes lanes = selector.selectLanes(count - first);
+            int groupSize = Math.min(lanes.getLaneCount(), count - first);
+            hashLeaves(lanes, first, groupSize);
+            validMask |= verifyPaths(lanes, first, groupSize);
+            first += groupSize;
+        }
+        return validMask;
+    }
+
+    private void hashLeaves(Blake3Lanes lanes, int first, int groupSize) {
+        TreeHashes.setKind(lanes, TreeHashes.LEAF);
+        lanes.clearMessages(TreeHashes.LEAF_WORD_COUNT);
+        for (int lane = 0; lane < groupSize; lane++) {
+            Entry entry = sortedEntries[first + lane];
+            int secretOffset = entry.offset + Proofs.SECRET_OFFSET;
+            if (Proofs.hasPeerKey(entry.bytes, entry.offset)) {
+                TreeHashes.setSecret(lanes, lane, peerLocks.computeLock(entry.address, entry.bytes, secretOffset), 0);
+            } else {
+                TreeHashes.setSecret(lanes, lane, entry.bytes, secretOffset);
+            }
+            TreeHashes.setAddress(lanes, lane, entry.address);
+            lanes.setMessageWord(lane, TreeHashes.SUBJECT_WORD, entry.address.subject);
+            lanes.setMessageWord(lane, TreeHashes.PROVIDER_WORD, entry.bytes[entry.offset] & Proofs.PROVIDER);
+        }
+        lanes.compress();
+    }
+
+    /** Compares each lane with its root when its siblings end. */
+    private long verifyPaths(Blake3Lanes lanes, int first, int groupSize) {
+        TreeHashes.setKind(lanes, TreeHashes.NODE);
+        long validMask = 0;
+        int activeCount = groupSize;
+        for (int level = 0; activeCount > 0; level++) {
+            setSiblings(lanes, first, activeCount, level);
+            lanes.compressParents();
+            while (activeCount > 0 && sortedEntries[first + activeCount - 1].depth == level + 1) {
+                Entry entry = sortedEntries[first + --activeCount];
+                if (Byte.toUnsignedInt(entry.bytes[entry.offset]) <= entry.maxType
+                        && lanes.hasHash(activeCount, entry.address.roots, entry.address.rootOffset)) {
+                    validMask |= 1L << entry.index;
+                }
+            }
+        }
+        return validMask;
+    }
+
+    private void setSiblings(Blake3Lanes lanes, int first, int activeCount, int level) {
+        int siblingOffset = Proofs.SIBLINGS_OFFSET + level * Blake3Lanes.HASH_LENGTH;
+        for (int lane = 0; lane < activeCount; lane++) {
+            Entry entry = sortedEntries[first + lane];
+            int position = entry.address.position >>> level;
+            TreeHashes.setPosition(lanes, lane, position >>> 1);
+            lanes.setSibling(lane, position & 1, entry.bytes, entry.offset + siblingOffset);
+        }
+    }
+}
