@@ -23,8 +23,8 @@ import org.openjdk.jmh.annotations.Setup;
  */
 @Fork(value = 1, jvmArgsPrepend = "--add-modules=jdk.incubator.vector")
 public class ProofCheckBenchmark extends Microbenchmark {
-    /** A multiple of every batch size. */
-    private static final int ANSWER_COUNT = 1536;
+    /** A multiple of every batch size. The answers fit the L2 cache, as those of a receive buffer do. */
+    private static final int ANSWER_COUNT = 384;
 
     private static final int LEAF_COUNT = ProofFixture.LEAF_COUNT;
     private static final int OPENING_LENGTH = OpeningVerifier.getOpeningLength(LEAF_COUNT);

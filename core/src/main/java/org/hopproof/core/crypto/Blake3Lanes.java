@@ -185,15 +185,6 @@ public final class Blake3Lanes {
         LONG.set(bytes, next, (long) LONG.get(bytes, next) ^ getOutputLong(lane, firstWord + 2));
     }
 
-    /** Returns whether the lane's hash is the 32 bytes at {@code offset}. */
-    public boolean hasHash(int lane, byte[] bytes, int offset) {
-        long difference = 0;
-        for (int word = 0; word < HASH_WORD_COUNT; word += 2) {
-            difference |= getOutputLong(lane, word) ^ (long) LONG.get(bytes, offset + word * Integer.BYTES);
-        }
-        return difference == 0;
-    }
-
     /** Unrolled, because without uncommon traps the range checks of a short loop cost more than its body. */
     private void transposeHash(byte[] bytes, int offset, int[] words, int index) {
         writeWordPair((long) LONG.get(bytes, offset), words, index);

@@ -15,13 +15,13 @@ public final class DepthOrder {
         depthMask |= 1 << depth;
     }
 
-    /** Removes every index, writes the matching elements of {@code source} to {@code target}, and returns their count. */
-    public <T> int drainElements(T[] source, T[] target) {
+    /** Removes every index, writes them to {@code indices}, and returns their count. */
+    public int drainIndices(int[] indices) {
         int count = 0;
         while (depthMask != 0) {
             int depth = Integer.SIZE - 1 - Integer.numberOfLeadingZeros(depthMask);
             for (long mask = indexMasks[depth]; mask != 0; mask &= mask - 1) {
-                target[count++] = source[Long.numberOfTrailingZeros(mask)];
+                indices[count++] = Long.numberOfTrailingZeros(mask);
             }
             indexMasks[depth] = 0;
             depthMask ^= 1 << depth;

@@ -1,12 +1,13 @@
 package org.hopproof.core.proof;
 
-import java.util.Objects;
 import org.hopproof.core.crypto.Blake3Lanes;
 
 /**
  * One subject's leaf in one commitment. Every value must come from the log and none from an answer: a prover that could
  * choose the shape, the leaf count or the index would have two leaves for a subject. Reusable and not thread-safe; a
  * batch copies the values.
+ *
+ * <p>This class and the batches avoid storing references: in an old object, each such store costs G1 a memory fence.
  */
 public final class LeafAddress {
     int network;
@@ -15,20 +16,22 @@ public final class LeafAddress {
     int leafCount;
     int subject;
     int position = TreeShape.NO_POSITION;
-    byte[] roots = new byte[0];
-    int rootOffset;
+    private long root0;
+    private long root1;
+    private long root2;
+    private long root3;
     private TreeShape shape = TreeShape.UNRANKED;
 
     /** Sets the commitment, whose root is at {@code rootOffset} in {@code roots}, and clears the subject. */
     public LeafAddress setTree(int network, int epoch, TreeShape shape, int leafCount, byte[] roots, int rootOffset) {
-        Objects.checkFromIndexSize(rootOffset, Blake3Lanes.HASH_LENGTH, roots.length);
+        root0 = (long) Blake3Lanes.LONG.get(roots, rootOffset);
+        root1 = (long) Blake3Lanes.LONG.get(roots, rootOffset + Long.BYTES);
+        root2 = (long) Blake3Lanes.LONG.get(roots, rootOffset + 2 * Long.BYTES);
+        root3 = (long) Blake3Lanes.LONG.get(roots, rootOffset + 3 * Long.BYTES);
         this.network = network;
         this.epoch = epoch;
-        this.shape = shape;
         this.leafCount = leafCount;
-        this.roots = roots;
-        this.rootOffset = rootOffset;
-        shapeNumber = shape.getNumber();
+        setShape(shape);
         position = TreeShape.NO_POSITION;
         return this;
     }
@@ -43,13 +46,21 @@ public final class LeafAddress {
     public void copyFrom(LeafAddress other) {
         network = other.network;
         epoch = other.epoch;
-        shape = other.shape;
-        shapeNumber = other.shapeNumber;
+        setShape(other.shape);
         leafCount = other.leafCount;
         subject = other.subject;
         position = other.position;
-        roots = other.roots;
-        rootOffset = other.rootOffset;
+        root0 = other.root0;
+        root1 = other.root1;
+        root2 = other.root2;
+        root3 = other.root3;
+    }
+
+    private void setShape(TreeShape newShape) {
+        if (shape != newShape) {
+            shape = newShape;
+            shapeNumber = newShape.getNumber();
+        }
     }
 
     /** Returns false for a subject that was listed after the commitment, which only the provider claim covers. */
@@ -76,6 +87,17 @@ public final class LeafAddress {
 
     /** Sets 8 message words of {@code lane} to the root. */
     public void loadRoot(Blake3Lanes lanes, int lane, int firstWord) {
-        lanes.setMessageBytes(lane, firstWord, roots, rootOffset);
+        lanes.setMessageLong(lane, firstWord, root0);
+        lanes.setMessageLong(lane, firstWord + 2, root1);
+        lanes.setMessageLong(lane, firstWord + 4, root2);
+        lanes.setMessageLong(lane, firstWord + 6, root3);
+    }
+
+    /** Returns whether the hash of {@code lane} is the root. */
+    boolean matchesRoot(Blake3Lanes lanes, int lane) {
+        return lanes.getOutputLong(lane, 0) == root0
+                && lanes.getOutputLong(lane, 2) == root1
+                && lanes.getOutputLong(lane, 4) == root2
+                && lanes.getOutputLong(lane, 6) == root3;
     }
 }

@@ -29,7 +29,7 @@ public final class ProofBatch {
     private final PeerLocks peerLocks = new PeerLocks();
     private final DepthOrder order = new DepthOrder();
     private final Entry[] entries = new Entry[CAPACITY];
-    private final Entry[] sortedEntries = new Entry[CAPACITY];
+    private final int[] sortedIndices = new int[CAPACITY];
     private int size;
 
     public ProofBatch(LaneSelector.Mode mode) {
@@ -43,7 +43,7 @@ public final class ProofBatch {
 
     /**
      * Adds a proof, and returns its index in the batch. A subject without a leaf, or a {@code length} other than {@link
-     * LeafAddress#getProofLength}, makes it invalid. The bytes and the root are not read before {@link #verifyProofs}.
+     * LeafAddress#getProofLength}, makes it invalid. The bytes are not read before {@link #verifyProofs}.
      *
      * @param allowsPeerKey whether the type may be {@link Proofs#PEER}
      * @throws IllegalStateException if the batch is full
@@ -54,7 +54,9 @@ public final class ProofBatch {
         if (address.hasLeaf() && length == address.getProofLength()) {
             Entry entry = entries[index];
             entry.address.copyFrom(address);
-            entry.bytes = bytes;
+            if (entry.bytes != bytes) {
+                entry.bytes = bytes;
+            }
             entry.offset = offset;
             entry.depth = TreeShape.getDepth(address.position);
             entry.maxType = allowsPeerKey ? Proofs.PEER : Proofs.PROVIDER;
@@ -73,7 +75,7 @@ public final class ProofBatch {
 
     /** Empties the batch. Bit {@code i} of the result is set if the proof with index {@code i} is valid. */
     public long verifyProofs() {
-        int count = order.drainElements(entries, sortedEntries);
+        int count = order.drainIndices(sortedIndices);
         size = 0;
         long validMask = 0;
         for (int first = 0; first < count; ) {
@@ -90,7 +92,7 @@ public final class ProofBatch {
         TreeHashes.setKind(lanes, TreeHashes.LEAF);
         lanes.clearMessages(TreeHashes.LEAF_WORD_COUNT);
         for (int lane = 0; lane < groupSize; lane++) {
-            Entry entry = sortedEntries[first + lane];
+            Entry entry = entries[sortedIndices[first + lane]];
             int secretOffset = entry.offset + Proofs.SECRET_OFFSET;
             if (Proofs.hasPeerKey(entry.bytes, entry.offset)) {
                 TreeHashes.setSecret(lanes, lane, peerLocks.computeLock(entry.address, entry.bytes, secretOffset), 0);
@@ -112,10 +114,10 @@ public final class ProofBatch {
         for (int level = 0; activeCount > 0; level++) {
             setSiblings(lanes, first, activeCount, level);
             lanes.compressParents();
-            while (activeCount > 0 && sortedEntries[first + activeCount - 1].depth == level + 1) {
-                Entry entry = sortedEntries[first + --activeCount];
+            while (activeCount > 0 && entries[sortedIndices[first + activeCount - 1]].depth == level + 1) {
+                Entry entry = entries[sortedIndices[first + --activeCount]];
                 if (Byte.toUnsignedInt(entry.bytes[entry.offset]) <= entry.maxType
-                        && lanes.hasHash(activeCount, entry.address.roots, entry.address.rootOffset)) {
+                        && entry.address.matchesRoot(lanes, activeCount)) {
                     validMask |= 1L << entry.index;
                 }
             }
@@ -126,7 +128,7 @@ public final class ProofBatch {
     private void setSiblings(Blake3Lanes lanes, int first, int activeCount, int level) {
         int siblingOffset = Proofs.SIBLINGS_OFFSET + level * Blake3Lanes.HASH_LENGTH;
         for (int lane = 0; lane < activeCount; lane++) {
-            Entry entry = sortedEntries[first + lane];
+            Entry entry = entries[sortedIndices[first + lane]];
             int position = entry.address.position >>> level;
             TreeHashes.setPosition(lanes, lane, position >>> 1);
             lanes.setSibling(lane, position & 1, entry.bytes, entry.offset + siblingOffset);

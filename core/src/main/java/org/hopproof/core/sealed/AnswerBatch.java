@@ -10,7 +10,7 @@ import org.hopproof.core.proof.Proofs;
  * Decrypts and checks up to {@link #CAPACITY} sealed and live answers in place, in the buffers that received them. It
  * allocates nothing, and is not thread-safe.
  *
- * <p>The answers' ranges must be disjoint, and they and the roots must stay unchanged until {@link #openAnswers}. After
+ * <p>The answers' ranges must be disjoint, and stay unchanged until {@link #openAnswers}. After
  * that, a valid answer's range starts with a proof, which {@link Proofs} reads. A sealed answer has no authentication tag:
  * the root authenticates it. But the root does not bind the absence of a peer key, which a holder of the token can replace
  * with its lock, so an answer without one does not prove that the subject is no peer.

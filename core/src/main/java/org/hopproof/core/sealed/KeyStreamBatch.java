@@ -42,7 +42,7 @@ final class KeyStreamBatch {
     private final LaneSelector selector;
     private final DepthOrder order = new DepthOrder();
     private final Entry[] entries = new Entry[CAPACITY];
-    private final Entry[] sortedEntries = new Entry[CAPACITY];
+    private final int[] sortedIndices = new int[CAPACITY];
     private int size;
 
     KeyStreamBatch(LaneSelector.Mode mode) {
@@ -73,7 +73,9 @@ final class KeyStreamBatch {
         entry.kind = kind.ordinal();
         entry.firstHalf = firstHalf;
         entry.secondHalf = secondHalf;
-        entry.bytes = bytes;
+        if (entry.bytes != bytes) {
+            entry.bytes = bytes;
+        }
         entry.offset = offset;
         entry.length = length;
         entry.blockCount = 1 + (length - Proofs.SIBLINGS_OFFSET + BLOCK_LENGTH - 1) / BLOCK_LENGTH;
@@ -87,12 +89,12 @@ final class KeyStreamBatch {
             Blake3Lanes lanes = selector.selectLanes(count - first);
             int groupSize = Math.min(lanes.getLaneCount(), count - first);
             for (int lane = 0; lane < groupSize; lane++) {
-                setInput(lanes, lane, sortedEntries[first + lane]);
+                setInput(lanes, lane, entries[sortedIndices[first + lane]]);
                 lanes.setOutputBlock(lane, 0);
             }
             lanes.compress();
             for (int lane = 0; lane < groupSize; lane++) {
-                Entry entry = sortedEntries[first + lane];
+                Entry entry = entries[sortedIndices[first + lane]];
                 lanes.writeOutput(lane, 0, entry.bytes, entry.offset);
             }
             first += groupSize;
@@ -103,7 +105,7 @@ final class KeyStreamBatch {
     void applyKeyStreams() {
         int count = drainEntries();
         for (int first = 0; first < count; ) {
-            int blockCount = sortedEntries[first].blockCount;
+            int blockCount = entries[sortedIndices[first]].blockCount;
             Blake3Lanes lanes = selector.selectLanes((count - first) * blockCount);
             int groupSize = Math.min(lanes.getLaneCount(), count - first);
             applyGroup(lanes, first, groupSize, blockCount);
@@ -113,7 +115,7 @@ final class KeyStreamBatch {
 
     private int drainEntries() {
         size = 0;
-        return order.drainElements(entries, sortedEntries);
+        return order.drainIndices(sortedIndices);
     }
 
     /** Blocks are independent, so a small group gives each answer several lanes, and one answer needs one pass. */
@@ -121,7 +123,7 @@ final class KeyStreamBatch {
         int lanesPerEntry = Math.min(blockCount, lanes.getLaneCount() / groupSize);
         for (int index = 0, lane = 0; index < groupSize; index++) {
             for (int copy = 0; copy < lanesPerEntry; copy++, lane++) {
-                setInput(lanes, lane, sortedEntries[first + index]);
+                setInput(lanes, lane, entries[sortedIndices[first + index]]);
                 lanes.setOutputBlock(lane, copy);
             }
         }
@@ -129,7 +131,7 @@ final class KeyStreamBatch {
             lanes.compress();
             for (int index = 0, lane = 0; index < groupSize; index++) {
                 for (int block = firstBlock; block < firstBlock + lanesPerEntry; block++, lane++) {
-                    applyBlock(lanes, lane, sortedEntries[first + index], block);
+                    applyBlock(lanes, lane, entries[sortedIndices[first + index]], block);
                     lanes.setOutputBlock(lane, block + lanesPerEntry);
                 }
             }
