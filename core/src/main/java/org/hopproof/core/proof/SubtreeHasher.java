@@ -133,7 +133,7 @@ final class SubtreeHasher {
 
     private void hashLevel(int level, int[] messages, int wordCount) {
         for (int row = 0; row < 1 << getRowBits(level); row++) {
-            lanes.setMessages(messages, row * wordCount << laneBits, wordCount);
+            lanes.setMessages(messages, (row * wordCount) << laneBits, wordCount);
             hashRow(level, row);
         }
     }
@@ -145,7 +145,7 @@ final class SubtreeHasher {
             TreeHashes.setPosition(lanes, lane, firstPosition + (lane << rowBits));
         }
         lanes.compress();
-        lanes.copyOutputs(levels[level], row * HASH_WORD_COUNT << laneBits, HASH_WORD_COUNT);
+        lanes.copyOutputs(levels[level], (row * HASH_WORD_COUNT) << laneBits, HASH_WORD_COUNT);
     }
 
     /** Sets the messages from a level of one row, whose siblings are in adjacent lanes. */
@@ -178,7 +178,8 @@ final class SubtreeHasher {
     /** Returns the array index of the first of a node's {@code wordCount} words. */
     private int getOffset(int level, int index, int wordCount) {
         int rowBits = getRowBits(level);
-        return ((index & ((1 << rowBits) - 1)) * wordCount << laneBits) + (index >>> rowBits);
+        int row = index & ((1 << rowBits) - 1);
+        return ((row * wordCount) << laneBits) + (index >>> rowBits);
     }
 
     private void copyWords(int[] words, int offset, int wordCount, byte[] output, int outputOffset) {
