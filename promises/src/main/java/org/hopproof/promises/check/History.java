@@ -38,7 +38,7 @@ public final class History {
     }
 
     public Report checkPromises(List<Fault> faults, List<Rotation> rotations) {
-        Report report = new Report(new HostVersions(selectEvents(Event.VersionRead.class)));
+        Report report = new Report();
         new ResultCheck(this, report).checkResults();
         policies.forEach(policy -> new ChangeCheck(policy, load, report).checkChanges());
         new LogCheck(this, report).checkLog();

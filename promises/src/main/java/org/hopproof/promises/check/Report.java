@@ -47,30 +47,14 @@ public final class Report {
         private int count;
     }
 
-    /** The inner key names the releases of the hosts that were involved. */
-    private final Map<Promise, Map<String, ViolationGroup>> violations = new EnumMap<>(Promise.class);
-
+    private final Map<Promise, ViolationGroup> violations = new EnumMap<>(Promise.class);
     private final List<String> figures = new ArrayList<>();
-    private final HostVersions versions;
 
-    Report(HostVersions versions) {
-        this.versions = versions;
-    }
-
-    /** Attributes the violation to the releases that served {@code evidence}, if it is an exchange, and {@code related}. */
     void addViolation(Promise promise, String message, Object evidence, Exchange... related) {
-        String releases = (evidence instanceof Exchange exchange ? describeRelease(exchange) : "")
-                + Arrays.stream(related).map(this::describeRelease).collect(Collectors.joining());
-        ViolationGroup group = violations
-                .computeIfAbsent(promise, key -> new TreeMap<>())
-                .computeIfAbsent(releases, key -> new ViolationGroup());
+        ViolationGroup group = violations.computeIfAbsent(promise, key -> new ViolationGroup());
         if (++group.count <= MAX_EXAMPLE_COUNT) {
-            group.examples.add(message + ": " + evidence);
+            group.examples.add(message + ": " + evidence + (related.length == 0 ? "" : "; see " + List.of(related)));
         }
-    }
-
-    private String describeRelease(Exchange exchange) {
-        return ", " + exchange.getClass().getSimpleName() + " on " + versions.getVersion(exchange);
     }
 
     void addFigure(String line) {
@@ -84,10 +68,10 @@ public final class Report {
     @Override
     public String toString() {
         List<String> lines = new ArrayList<>(figures);
-        violations.forEach((promise, groups) -> groups.forEach((releases, group) -> {
-            lines.add(promise + ": " + group.count + " violations" + releases);
+        violations.forEach((promise, group) -> {
+            lines.add(promise + ": " + group.count + " violations");
             group.examples.forEach(example -> lines.add("  " + example));
-        }));
+        });
         if (violations.isEmpty()) {
             lines.add("No violation");
         }

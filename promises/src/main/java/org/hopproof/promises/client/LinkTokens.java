@@ -13,7 +13,7 @@ final class LinkTokens {
 
     private final Map<Key, List<Integer>> communities = new ConcurrentHashMap<>();
 
-    /** Takes the body of {@code GET tokens}. That of release 0.2.0 has no second communities. */
+    /** Takes the body of {@code GET tokens}. */
     void addTokens(JsonNode response) {
         for (JsonNode link : response.path("links")) {
             link.properties().stream()

@@ -146,15 +146,6 @@ final class Operator {
         }
     }
 
-    /** No response names the release, but the status of 0.2.0 lacks {@code sealing}. */
-    void readVersion() throws InterruptedException {
-        long sentMs = getTimeMs();
-        Response response = sendRequest("GET", "status", null);
-        if (response.status() == 200) {
-            history.accept(new Event.VersionRead(
-                    profile.host(), sentMs, getTimeMs(), response.body().has("sealing") ? "0.3.0+" : "0.2.0"));
-        }
-    }
 
     boolean useFirstRouterCredential() throws InterruptedException {
         long sentMs = getTimeMs();

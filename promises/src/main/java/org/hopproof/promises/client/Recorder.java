@@ -104,7 +104,6 @@ public final class Recorder {
             } else {
                 load.startTask(() -> sendPeriodicChanges(member));
             }
-            load.startTask(() -> enableSealing(member));
             load.startTask(() -> sendGuesses(member.network.asn()));
             if (member.network.asn() >= FIRST_LOOP_ASN) {
                 load.startTask(() -> sendLoopPaths(member.network.asn()));
@@ -169,24 +168,6 @@ public final class Recorder {
         retryUntilTrue(() -> choose(logReaders).readCommitment(network.asn()));
     }
 
-    /** A network that release 0.2.0 created is told to seal once all of its hosts are upgraded, which their status shows. */
-    private void enableSealing(Member member) throws InterruptedException {
-        for (long dueMs = startMs; dueMs < endMs; dueMs += 10_000) {
-            sleepUntil(dueMs);
-            int disabledCount = 0;
-            for (Operator operator : member.operators) {
-                disabledCount += operator.sendRequest("GET", "status", null)
-                                .body()
-                                .at("/sealing/enabled")
-                                .asBoolean(true)
-                        ? 0
-                        : 1;
-            }
-            if (disabledCount == member.operators.size()) {
-                choose(member.operators).sendRequest("POST", "sealing/enable", null);
-            }
-        }
-    }
 
     private boolean readTokens(Operator operator) throws InterruptedException {
         Operator.Response response = operator.sendRequest("GET", "tokens", null);

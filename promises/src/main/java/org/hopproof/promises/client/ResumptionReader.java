@@ -36,7 +36,7 @@ record ResumptionReader(Operator operator, Router router, long minSilenceMs) {
 
     private void keepConnectionOpen() throws InterruptedException {
         if (router.isServing()) {
-            operator.readVersion();
+            operator.sendRequest("GET", "status", null);
         }
     }
 

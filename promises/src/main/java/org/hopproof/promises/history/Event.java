@@ -17,7 +17,6 @@ import org.jspecify.annotations.Nullable;
     @JsonSubTypes.Type(Event.PolicyRead.class),
     @JsonSubTypes.Type(Event.BudgetRead.class),
     @JsonSubTypes.Type(Event.LogRead.class),
-    @JsonSubTypes.Type(Event.VersionRead.class),
     @JsonSubTypes.Type(Event.CredentialUse.class),
     @JsonSubTypes.Type(Event.Revocation.class)
 })
@@ -143,7 +142,6 @@ public sealed interface Event {
     record LogRead(int replica, int asn, long sentMs, long receivedMs, int epoch, String root, String signingKey)
             implements Event {}
 
-    record VersionRead(Host host, long sentMs, long receivedMs, String version) implements Event {}
 
     /** A request for private data or a verdict, with the router credential that the network had at the start. */
     record CredentialUse(Host host, long sentMs, long receivedMs, boolean accepted) implements Event, Exchange {}

@@ -25,7 +25,6 @@ import org.hopproof.promises.history.Event.PolicyRead;
 import org.hopproof.promises.history.Event.Proof;
 import org.hopproof.promises.history.Event.Request;
 import org.hopproof.promises.history.Event.Result;
-import org.hopproof.promises.history.Event.VersionRead;
 import org.hopproof.promises.history.HistoryFile;
 import org.hopproof.promises.history.Topology;
 import org.junit.jupiter.api.Test;
@@ -452,21 +451,6 @@ class HistoryTest extends HistoryFixture {
         assertViolation("missed for 1001 ms", Promise.FAILOVER);
     }
 
-    @Test
-    void attributesViolationsToTheReleasesOfTheirHosts() {
-        events.add(new VersionRead(HOST, 0, 1, "0.2.0"));
-        events.add(new VersionRead(HOST, 60_000, 60_001, "0.2.0"));
-        events.add(new VersionRead(HOST, 70_000, 70_001, "0.3.0"));
-        events.add(createChange(EXTRA_MARKER, REMAINING_PROVIDERS, 50_000, 503, 0));
-        events.add(createChange(EXTRA_MARKER + 2, REMAINING_PROVIDERS, 65_000, 503, 0));
-        events.add(createChange(EXTRA_MARKER + 4, REMAINING_PROVIDERS, 80_000, 503, 0));
-        replaceFinalRead(
-                Set.of(DROP_MARKER, FINAL_MARKER),
-                Set.of(DROP_MARKER, FINAL_MARKER, EXTRA_MARKER, EXTRA_MARKER + 2, EXTRA_MARKER + 4));
-        for (String version : List.of("0.2.0", "0.2.0 or 0.3.0", "0.3.0")) {
-            assertViolation("1 violations, Change on " + version + ", PolicyRead on 0.3.0", Promise.CHANGE_ATOMICITY);
-        }
-    }
 
     @Test
     void namesBadLineOfFaults() {
