@@ -48,6 +48,10 @@ final class EventPlayer implements AutoCloseable {
     private final List<ReplayEvent> events;
     private final ExecutorService executor = Executors.newCachedThreadPool(new DefaultThreadFactory("event", true));
     private final Map<Integer, CompletableFuture<Void>> lastChangeByAsn = new HashMap<>();
+
+    /** Holds a network only while a batch is its last queued change. */
+    private final Map<Integer, CustomerBatch> lastBatchByAsn = new HashMap<>();
+
     private final List<CompletableFuture<Void>> tasks = new ArrayList<>();
     private final Queue<Acknowledgement> acknowledgements = new ConcurrentLinkedQueue<>();
     private final Queue<String> failures = new ConcurrentLinkedQueue<>();
@@ -114,6 +118,7 @@ final class EventPlayer implements AutoCloseable {
     }
 
     private void submitChange(Change event) {
+        lastBatchByAsn.remove(event.asn());
         enqueueAction(event, event.asn(), () -> {
             long submittedNanos = getElapsedNanos();
             int epoch = retryChange(event.asn(), event.change());
@@ -121,16 +126,20 @@ final class EventPlayer implements AutoCloseable {
                     new Acknowledgement(event.index(), submittedNanos, getElapsedNanos(), event.asn(), epoch));
         });
         for (int provider : event.change().getRemoved(PolicyList.PROVIDERS)) {
-            submitCustomerChange(event, provider, new PolicyChange().remove(PolicyList.CUSTOMERS, event.asn()));
+            submitCustomerChange(event, provider, false);
         }
         for (int provider : event.change().getAdded(PolicyList.PROVIDERS)) {
-            submitCustomerChange(event, provider, new PolicyChange().add(PolicyList.CUSTOMERS, event.asn()));
+            submitCustomerChange(event, provider, true);
         }
     }
 
-    private void submitCustomerChange(Change event, int provider, PolicyChange change) {
-        if (!target.findProfiles(provider).isEmpty()) {
-            enqueueAction(event, provider, () -> retryChange(provider, change));
+    private void submitCustomerChange(Change event, int provider, boolean isAdded) {
+        CustomerBatch last = lastBatchByAsn.get(provider);
+        if (!target.findProfiles(provider).isEmpty() && (last == null || !last.offerChange(event.asn(), isAdded))) {
+            CustomerBatch batch = new CustomerBatch();
+            batch.offerChange(event.asn(), isAdded);
+            lastBatchByAsn.put(provider, batch);
+            enqueueAction(event, provider, () -> retryChange(provider, batch.takeChange()));
         }
     }
 

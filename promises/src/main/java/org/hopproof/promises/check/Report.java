@@ -1,13 +1,10 @@
 package org.hopproof.promises.check;
 
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
-import java.util.stream.Collectors;
 import org.hopproof.promises.history.Event.Exchange;
 
 /** The violations of one history, and figures that show how much it exercised. */

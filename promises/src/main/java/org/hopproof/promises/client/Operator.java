@@ -146,7 +146,6 @@ final class Operator {
         }
     }
 
-
     boolean useFirstRouterCredential() throws InterruptedException {
         long sentMs = getTimeMs();
         boolean accepted = sendRequest("GET", "leaks?limit=1", null, profile.routerCredential())

@@ -168,7 +168,6 @@ public final class Recorder {
         retryUntilTrue(() -> choose(logReaders).readCommitment(network.asn()));
     }
 
-
     private boolean readTokens(Operator operator) throws InterruptedException {
         Operator.Response response = operator.sendRequest("GET", "tokens", null);
         tokens.addTokens(response.body());

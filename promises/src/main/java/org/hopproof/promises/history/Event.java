@@ -142,7 +142,6 @@ public sealed interface Event {
     record LogRead(int replica, int asn, long sentMs, long receivedMs, int epoch, String root, String signingKey)
             implements Event {}
 
-
     /** A request for private data or a verdict, with the router credential that the network had at the start. */
     record CredentialUse(Host host, long sentMs, long receivedMs, boolean accepted) implements Event, Exchange {}
 

@@ -451,7 +451,6 @@ class HistoryTest extends HistoryFixture {
         assertViolation("missed for 1001 ms", Promise.FAILOVER);
     }
 
-
     @Test
     void namesBadLineOfFaults() {
         assertThatThrownBy(() -> Fault.parseFaults(List.of("# comment", "50 55 power loss")))
