@@ -38,6 +38,9 @@ public abstract class FrameDecoder extends ChannelInboundHandlerAdapter {
     /** Handles the body from {@code start} to {@code end}. The rest of {@code bytes} may be another connection's. */
     protected abstract void handleFrame(int type, byte[] bytes, int start, int end);
 
+    /** Follows one or more consecutive frames in {@code bytes}, which may be overwritten afterwards. */
+    protected void endFrames(byte[] bytes) {}
+
     /** Returns the bytes that this connection has allocated for an incomplete frame. */
     protected final int getPartialCapacity() {
         return partialLength == 0 ? 0 : partialFrame.length;
@@ -72,6 +75,7 @@ public abstract class FrameDecoder extends ChannelInboundHandlerAdapter {
             handleFrame(Frames.getType(header), chunk, start + Frames.HEADER_LENGTH, end);
             start = end;
         }
+        endFrames(chunk);
         appendPartial(chunk, start, length - start);
     }
 
@@ -89,6 +93,7 @@ public abstract class FrameDecoder extends ChannelInboundHandlerAdapter {
         if (partialLength == frameLength) {
             partialLength = 0;
             handleFrame(Frames.getType(header), partialFrame, Frames.HEADER_LENGTH, frameLength);
+            endFrames(partialFrame);
             if (partialFrame.length > MIN_PARTIAL_CAPACITY) {
                 partialFrame = new byte[MIN_PARTIAL_CAPACITY];
             }

@@ -26,11 +26,16 @@ final class FrameBuffer {
 
     /** Returns the buffer to which the caller appends one whole frame. */
     ByteBuf getBuffer() {
-        if (buffer != null && buffer.writerIndex() >= FULL_BYTES) {
+        return getBuffer(MAX_CAPACITY - FULL_BYTES);
+    }
+
+    /** Returns the buffer to which the caller appends whole frames of {@code byteCount} bytes. */
+    ByteBuf getBuffer(int byteCount) {
+        if (buffer != null && buffer.writerIndex() + byteCount > MAX_CAPACITY) {
             flush();
         }
         if (buffer == null) {
-            buffer = allocator.ioBuffer(nextCapacity);
+            buffer = allocator.ioBuffer(Math.max(byteCount, nextCapacity));
         }
         return buffer;
     }

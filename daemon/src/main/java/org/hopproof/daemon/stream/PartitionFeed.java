@@ -16,8 +16,9 @@ final class PartitionFeed {
         batch = new FrameBuffer(allocator, this::submitBatch);
     }
 
-    void addFrame(byte[] bytes, int start, int end) {
-        batch.getBuffer().writeBytes(bytes, start, end - start);
+    /** Appends one or more whole frames. */
+    void addFrames(byte[] bytes, int start, int end) {
+        batch.getBuffer(end - start).writeBytes(bytes, start, end - start);
     }
 
     /** Makes {@code session} known to the group, in order with the frames. */

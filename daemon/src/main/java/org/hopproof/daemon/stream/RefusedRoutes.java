@@ -33,24 +33,28 @@ final class RefusedRoutes {
         return queue.isEmpty();
     }
 
-    /** Keeps the frame of {@code length} bytes at the start of {@code frame}, which is overwritten. */
-    void addRoute(byte[] frame, int length) {
-        long routeId = (long) LONG.get(frame, ROUTE_ID_OFFSET);
-        removeRoute(routeId);
-        appendRoute(routeId, frame, length);
+    /** Keeps the frame from {@code start} to {@code end}. Afterwards it may overwrite {@code scratch}, which fits any frame. */
+    void addRoute(byte[] frames, int start, int end, byte[] scratch) {
+        appendRoute(frames, start, end);
         // Bounds the obsolete frames when the same routes are refused again and again.
         for (int step = 0; step < 3 && queue.getSize() > 2 * currentCount; step++) {
-            int firstLength = pollRoute(frame);
-            if (firstLength > 0) {
-                appendRoute((long) LONG.get(frame, ROUTE_ID_OFFSET), frame, firstLength);
+            int length = pollRoute(scratch);
+            if (length > 0) {
+                appendRoute(scratch, 0, length);
             }
         }
     }
 
-    private void appendRoute(long routeId, byte[] frame, int length) {
-        queue.addFrame(frame, 0, length);
-        currentMasks.addTo(routeId >>> BLOCK_BITS, 1L << routeId);
-        currentCount++;
+    private void appendRoute(byte[] frames, int start, int end) {
+        long routeId = (long) LONG.get(frames, start + ROUTE_ID_OFFSET);
+        queue.addFrame(frames, start, end);
+        long mask = currentMasks.get(routeId >>> BLOCK_BITS);
+        if ((mask & 1L << routeId) == 0) {
+            currentMasks.put(routeId >>> BLOCK_BITS, mask | 1L << routeId);
+            currentCount++;
+        } else {
+            obsoleteCounts.addTo(routeId, 1);
+        }
     }
 
     void removeRoute(long routeId) {

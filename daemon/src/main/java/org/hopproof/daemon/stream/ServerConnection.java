@@ -27,6 +27,7 @@ import org.hopproof.net.Address;
 import org.hopproof.net.TaskGuard;
 import org.hopproof.verifier.Verifier;
 import org.hopproof.verifier.VerifierClient;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.slf4j.event.Level;
@@ -70,6 +71,12 @@ final class ServerConnection extends FrameDecoder {
     private final Int2ObjectOpenHashMap<Login> loginsBySession = new Int2ObjectOpenHashMap<>();
     private final Future<?> ticker;
     private long credentialVersion;
+
+    /** Consecutive frames for one feed are copied together. */
+    private @Nullable PartitionFeed runFeed;
+
+    private int runStart;
+    private int runEnd;
 
     /** The negotiated protocol version; 0 before HELLO. */
     private int version;
@@ -116,6 +123,9 @@ final class ServerConnection extends FrameDecoder {
         }
         int sessionId = (int) INT.get(bytes, body);
         Login login = loginsBySession.get(sessionId);
+        if (type == Frames.OPEN || type == Frames.CLOSE || login == null || login.feeds.length == 0) {
+            endFrames(bytes);
+        }
         if (type == Frames.OPEN) {
             openSession(sessionId, bytes, body, end - body);
         } else if (login == null) {
@@ -123,7 +133,7 @@ final class ServerConnection extends FrameDecoder {
         } else if (type == Frames.CLOSE) {
             releaseLogin(loginsBySession.remove(sessionId));
             for (PartitionFeed feed : login.feeds) {
-                feed.addFrame(bytes, body - Frames.HEADER_LENGTH, end);
+                feed.addFrames(bytes, body - Frames.HEADER_LENGTH, end);
             }
         } else {
             if (login.feeds.length == 0) {
@@ -133,7 +143,22 @@ final class ServerConnection extends FrameDecoder {
             long key = type == Frames.VERIFY
                     ? Integer.toUnsignedLong((int) INT.get(bytes, body + 4))
                     : (long) LONG.get(bytes, body + (type == Frames.ANNOUNCE ? 8 : 4));
-            login.feeds[login.partitioner.getPartition(key)].addFrame(bytes, body - Frames.HEADER_LENGTH, end);
+            PartitionFeed feed = login.feeds[login.partitioner.getPartition(key)];
+            if (!feed.equals(runFeed)) {
+                endFrames(bytes);
+                runFeed = feed;
+                runStart = body - Frames.HEADER_LENGTH;
+            }
+            runEnd = end;
+        }
+    }
+
+    @Override
+    protected void endFrames(byte[] bytes) {
+        PartitionFeed feed = runFeed;
+        if (feed != null) {
+            runFeed = null;
+            feed.addFrames(bytes, runStart, runEnd);
         }
     }
 

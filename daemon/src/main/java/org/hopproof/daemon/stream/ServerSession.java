@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * One partition of an authenticated session, on its verifier loop. Request ids and route ids may coincide, so single
  * verifications and watched routes use separate verifier sessions, each opened on first use.
  *
- * <p>Requests are begun or refused in the order of their arrival, so the frames of a route id stay in order.
+ * <p>The frames of a route id are begun or refused in the order of their arrival.
  */
 final class ServerSession extends SessionScheduler.Client {
     private static final Result SUPERSEDED =
@@ -41,6 +41,7 @@ final class ServerSession extends SessionScheduler.Client {
     private final RoutePartitioner partitioner;
     private final int partition;
     private final FrameQueue waitingFrames;
+    private long maxWaitingRouteId;
     private @Nullable Requests requests;
     private @Nullable WatchedRoutes routes;
     private @Nullable RefusedRoutes refusedRoutes;
@@ -63,7 +64,7 @@ final class ServerSession extends SessionScheduler.Client {
             verifyUpdate(frames, body, end, arrivalMillis);
             return;
         }
-        long routeId = (long) LONG.get(frames, body + (type == Frames.ANNOUNCE ? 8 : 4));
+        long routeId = readRouteId(frames, start);
         if (refusedRoutes != null) {
             refusedRoutes.removeRoute(routeId);
         }
@@ -74,11 +75,44 @@ final class ServerSession extends SessionScheduler.Client {
         }
     }
 
-    /** Keeps the frame for this session's turn, and overwrites a part of it in {@code frames}. */
-    void queueRequest(byte[] frames, int start, int end, int arrivalMillis) {
+    /** Keeps the frame for this session's turn, or refuses it. Overwrites a part of it in {@code frames}. */
+    void queueRequest(byte[] frames, int start, int end, int arrivalMillis, boolean isShortOfMemory) {
+        // Only a route id above those in the queue is sure not to overtake an earlier frame of its route.
+        long routeId = frames[start] == Frames.VERIFY ? Long.MAX_VALUE : readRouteId(frames, start);
+        if (routeId > maxWaitingRouteId && loop.scheduler.isQueueFull(this, isShortOfMemory)) {
+            refuseRequest(frames, start, end, arrivalMillis);
+            loop.scheduler.recordRefusal(this);
+            return;
+        }
+        maxWaitingRouteId = waitingFrames.isEmpty() ? Long.MIN_VALUE : maxWaitingRouteId;
+        if (frames[start] != Frames.VERIFY) {
+            maxWaitingRouteId = Math.max(maxWaitingRouteId, routeId);
+        }
         INT.set(frames, start + ARRIVAL_OFFSET, arrivalMillis);
         waitingFrames.addFrame(frames, start, end);
         loop.scheduler.addRequest(this);
+    }
+
+    private static long readRouteId(byte[] frames, int start) {
+        return (long) LONG.get(frames, start + Frames.HEADER_LENGTH + (frames[start] == Frames.ANNOUNCE ? 8 : 4));
+    }
+
+    /** A withdrawal is not refused, since it costs no more than a refusal. */
+    private void refuseRequest(byte[] frames, int start, int end, int arrivalMillis) {
+        int requestId = (int) INT.get(frames, start + Frames.HEADER_LENGTH + 4);
+        if (frames[start] == Frames.WITHDRAW) {
+            beginRequest(frames, start, end, arrivalMillis);
+        } else if (frames[start] == Frames.VERIFY) {
+            getRequests().session.countRefusal(false);
+            group.writeFrame(Frames.RESULT, id, requestId, 0, OVERLOADED);
+        } else {
+            long routeId = readRouteId(frames, start);
+            // The changes of the replaced route would otherwise be taken for those of this one.
+            getRoutes().withdraw(routeId, arrivalMillis);
+            getRoutes().session.countRefusal(true);
+            getRefusedRoutes().addRoute(frames, start, end, loop.frame);
+            group.writeFrame(Frames.ROUTE_RESULT, id, requestId, routeId, OVERLOADED);
+        }
     }
 
     private void verifyUpdate(byte[] frames, int body, int end, int arrivalMillis) {
@@ -124,11 +158,6 @@ final class ServerSession extends SessionScheduler.Client {
     }
 
     @Override
-    boolean isShortOfMemory() {
-        return group.flow.isQueueNearlyFull();
-    }
-
-    @Override
     int getRoundMillis() {
         Binding binding = Frames.getType(waitingFrames.peekInt(0)) == Frames.VERIFY ? getRequests() : getRoutes();
         return binding.session.getRoundMillis();
@@ -146,26 +175,12 @@ final class ServerSession extends SessionScheduler.Client {
         }
     }
 
-    /** A withdrawal is not refused, since it costs no more than a refusal. */
     @Override
     void refuseFirstRequest() {
         try {
-            byte[] frame = loop.frame;
-            int length = waitingFrames.pollFrame(frame);
-            int arrivalMillis = (int) INT.get(frame, ARRIVAL_OFFSET);
-            int requestId = (int) INT.get(frame, Frames.HEADER_LENGTH + 4);
-            if (frame[0] == Frames.WITHDRAW) {
-                beginRequest(frame, 0, length, arrivalMillis);
-            } else if (frame[0] == Frames.VERIFY) {
-                getRequests().session.countRefusal(false);
-                group.writeFrame(Frames.RESULT, id, requestId, 0, OVERLOADED);
-            } else if (!group.flow.isClosed()) {
-                long routeId = (long) LONG.get(frame, Frames.HEADER_LENGTH + 8);
-                // The changes of the replaced route would otherwise be taken for those of this one.
-                getRoutes().withdraw(routeId, arrivalMillis);
-                getRoutes().session.countRefusal(true);
-                getRefusedRoutes().addRoute(frame, length);
-                group.writeFrame(Frames.ROUTE_RESULT, id, requestId, routeId, OVERLOADED);
+            int length = waitingFrames.pollFrame(loop.frame);
+            if (!group.flow.isClosed()) {
+                refuseRequest(loop.frame, 0, length, (int) INT.get(loop.frame, ARRIVAL_OFFSET));
             }
         } catch (RuntimeException | Error e) {
             group.reportFailure(e);

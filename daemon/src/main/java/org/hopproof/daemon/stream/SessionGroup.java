@@ -56,6 +56,7 @@ final class SessionGroup {
         byte[] frames = loop.getBatchArray(batch.capacity());
         batch.getBytes(0, frames, 0, limit);
         boolean mayBegin = loop.hasTimeLeft();
+        boolean isShortOfMemory = flow.isQueueNearlyFull();
         for (int start = 0, end; start < limit && !flow.isClosed(); start = end) {
             int header = (int) INT.get(frames, start);
             int sessionId = (int) INT.get(frames, start + Frames.HEADER_LENGTH);
@@ -69,7 +70,7 @@ final class SessionGroup {
                 loop.scheduler.countBegunRequest();
                 sessions.get(sessionId).beginRequest(frames, start, end, arrivalMillis);
             } else {
-                sessions.get(sessionId).queueRequest(frames, start, end, arrivalMillis);
+                sessions.get(sessionId).queueRequest(frames, start, end, arrivalMillis, isShortOfMemory);
             }
         }
     }

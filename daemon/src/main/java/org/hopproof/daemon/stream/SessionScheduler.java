@@ -12,6 +12,9 @@ import org.hopproof.verifier.WaitLimit;
  *   retrying  It has refused routes. A turn hands some to the verifier. This ring runs while the other is empty and the
  *             verifier has spare capacity, and otherwise once for each ROUND_SIZE begun requests.
  *
+ * A session whose requests have become too old sends more than its share. Until its queue runs empty, the queue is limited to
+ * what the session begins in a round, and the excess is refused on arrival, while its bytes are still in the cache.
+ *
  * A request is charged as if it needed questions. If the verifier decides it from its cache, most of that is refunded, so
  * the sessions share the time of the event loop and not a number of requests.
  */
@@ -32,9 +35,14 @@ final class SessionScheduler {
     /** A backlog of up to this many requests goes to the verifier however old it is, since refusing it would gain little. */
     static final int MIN_REFUSED_BACKLOG = 2_048;
 
+    private static final int UNLIMITED = Integer.MAX_VALUE;
+
     /** One session's work on this event loop. */
     abstract static class Client {
         private int credit;
+        private int maxWaitingCount;
+        private long waitingSinceMillis;
+        private long begunCount;
         private boolean isWaiting;
         private boolean isRetrying;
 
@@ -42,9 +50,6 @@ final class SessionScheduler {
 
         /** Returns the arrival of the first waiting request, in milliseconds of the scheduler's clock. It wraps. */
         abstract int getFirstArrivalMillis();
-
-        /** Returns whether the waiting requests take so much memory that the connection would soon pause. */
-        abstract boolean isShortOfMemory();
 
         /** Returns the time that the verifier expects a question to take. */
         abstract int getRoundMillis();
@@ -89,12 +94,33 @@ final class SessionScheduler {
         return !retryingClients.isEmpty();
     }
 
+    /**
+     * Returns whether a new request of {@code client} should be refused and not queued. With {@code isShortOfMemory} that holds
+     * for every long queue, because requests that waited in the socket would escape their deadline.
+     */
+    boolean isQueueFull(Client client, boolean isShortOfMemory) {
+        return client.isWaiting
+                && client.getWaitingCount()
+                        >= (isShortOfMemory ? waitingCount / waitingClients.size() : client.maxWaitingCount);
+    }
+
+    /** Follows the refusal of one or more requests of {@code client}. */
+    void recordRefusal(Client client) {
+        if (!client.isRetrying && client.hasRefusedRoutes()) {
+            client.isRetrying = true;
+            retryingClients.add(client);
+        }
+    }
+
     /** Follows each request that {@code client} has queued. */
     void addRequest(Client client) {
         waitingCount++;
         if (!client.isWaiting) {
             client.isWaiting = true;
             client.credit = 0;
+            client.maxWaitingCount = UNLIMITED;
+            client.waitingSinceMillis = Math.floorDiv(nanoClock.getAsLong(), 1_000_000);
+            client.begunCount = 0;
             waitingClients.add(client);
         }
     }
@@ -129,16 +155,25 @@ final class SessionScheduler {
 
     private void runTurn(Client client, long nowMillis) {
         int turnSize = Math.max(1, Math.min(MAX_TURN_SIZE, ROUND_SIZE / (waitingClients.size() + 1)));
-        if (refuseOldRequests(client, REFUSALS_PER_REQUEST * turnSize, nowMillis)) {
+        int maxRefusedCount = REFUSALS_PER_REQUEST * turnSize;
+        int refusedCount = refuseOldRequests(client, maxRefusedCount, nowMillis);
+        if (refusedCount < maxRefusedCount) {
             for (client.credit += turnSize * COLD_COST;
                     client.credit >= COLD_COST && client.getWaitingCount() > 0;
                     client.credit -= COLD_COST) {
                 waitingCount--;
                 countBegunRequest();
+                client.begunCount++;
                 client.beginFirstRequest();
             }
         }
-        client.isWaiting = client.getWaitingCount() > 0;
+        if (client.maxWaitingCount != UNLIMITED) {
+            long elapsedMillis = Math.max(1, nowMillis - client.waitingSinceMillis);
+            client.maxWaitingCount =
+                    (int) Math.max(2L * turnSize, client.begunCount * WaitLimit.MIN_ROUND_MILLIS / elapsedMillis);
+        }
+        // A queue that refusals have emptied keeps its limit for another turn.
+        client.isWaiting = client.getWaitingCount() > 0 || refusedCount > 0;
         if (client.isWaiting) {
             waitingClients.add(client);
         } else if (waitingClients.isEmpty()) {
@@ -146,38 +181,27 @@ final class SessionScheduler {
         }
     }
 
-    /** Returns false if more than {@code maxCount} are due, so that the next request must not begin. */
-    private boolean refuseOldRequests(Client client, int maxCount, long nowMillis) {
+    /** Returns their number. If that is {@code maxCount}, the next request may be too old as well. */
+    private int refuseOldRequests(Client client, int maxCount, long nowMillis) {
         if (waitingCount <= MIN_REFUSED_BACKLOG || client.getWaitingCount() == 0) {
-            return true;
+            return 0;
         }
-        int limitMillis = waitLimit.getMillis(client.getRoundMillis(), nowMillis);
-        // Requests that wait in the socket would escape their deadline, so the long queues make room for them.
-        int maxKeptCount = client.isShortOfMemory() && client.getWaitingCount() >= getMeanWaitingCount()
-                ? client.getWaitingCount() - maxCount / 2
-                : Integer.MAX_VALUE;
+        int minArrivalMillis = (int) nowMillis - waitLimit.getMillis(client.getRoundMillis(), nowMillis);
         int count = 0;
-        for (; count < maxCount && isFirstRefused(client, maxKeptCount, (int) nowMillis - limitMillis); count++) {
+        for (;
+                count < maxCount
+                        && client.getWaitingCount() > 0
+                        && client.getFirstArrivalMillis() - minArrivalMillis < 0;
+                count++) {
             waitingCount--;
             client.refuseFirstRequest();
         }
         if (count > 0) {
+            client.maxWaitingCount = client.getWaitingCount();
             waitLimit.recordRefusal(nowMillis);
-            if (!client.isRetrying && client.hasRefusedRoutes()) {
-                client.isRetrying = true;
-                retryingClients.add(client);
-            }
+            recordRefusal(client);
         }
-        return count < maxCount;
-    }
-
-    private int getMeanWaitingCount() {
-        return waitingCount / (waitingClients.size() + 1);
-    }
-
-    private static boolean isFirstRefused(Client client, int maxKeptCount, int minArrivalMillis) {
-        int count = client.getWaitingCount();
-        return count > 0 && (count > maxKeptCount || client.getFirstArrivalMillis() - minArrivalMillis < 0);
+        return count;
     }
 
     /** Returns false if no client can take a turn. One with waiting requests cannot, as it has new work for its share. */

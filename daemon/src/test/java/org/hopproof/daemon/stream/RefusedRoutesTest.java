@@ -20,7 +20,7 @@ class RefusedRoutesTest {
 
     private void addRoute(long routeId, int version, int bodyLength) {
         frame.putInt(0, Frames.ANNOUNCE << 24 | bodyLength).putLong(12, routeId).putInt(bodyLength, version);
-        routes.addRoute(frame.array(), Frames.HEADER_LENGTH + bodyLength);
+        routes.addRoute(frame.array(), 0, Frames.HEADER_LENGTH + bodyLength, frame.array());
     }
 
     private void pollRoute(Map<Long, Integer> expectedVersions) {

@@ -29,6 +29,9 @@ class SessionSchedulerTest {
     private final SessionScheduler scheduler = new SessionScheduler(() -> nowNanos);
     private boolean hasSpareCapacity = true;
 
+    /** Otherwise no request can be refused on arrival. */
+    private boolean hasAscendingIds = true;
+
     private final class Router extends SessionScheduler.Client {
         final LongArrayFIFOQueue arrivals = new LongArrayFIFOQueue();
         final int costNanos;
@@ -58,8 +61,13 @@ class SessionSchedulerTest {
         }
 
         void sendRequest(long arrivalNanos) {
-            arrivals.enqueue(arrivalNanos);
-            scheduler.addRequest(this);
+            if (hasAscendingIds && scheduler.isQueueFull(this, arrivals.size() > maxWaitingCount)) {
+                refuseRequest();
+                scheduler.recordRefusal(this);
+            } else {
+                arrivals.enqueue(arrivalNanos);
+                scheduler.addRequest(this);
+            }
         }
 
         @Override
@@ -70,11 +78,6 @@ class SessionSchedulerTest {
         @Override
         int getFirstArrivalMillis() {
             return SessionScheduler.toMillis(arrivals.firstLong());
-        }
-
-        @Override
-        boolean isShortOfMemory() {
-            return arrivals.size() > maxWaitingCount;
         }
 
         @Override
@@ -96,6 +99,10 @@ class SessionSchedulerTest {
         @Override
         void refuseFirstRequest() {
             arrivals.dequeueLong();
+            refuseRequest();
+        }
+
+        private void refuseRequest() {
             refusedCount++;
             unverifiedCount++;
             nowNanos += REFUSAL_NANOS;
@@ -139,14 +146,26 @@ class SessionSchedulerTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"1, 3, 90", "1, 10, 70", "100, 3, 90", "100, 10, 70", "3000, 3, 90", "3000, 10, 70"})
-    void rateInTimeStaysNearCapacityAndEveryRefusedRouteIsVerifiedLater(int sessionCount, int loadFactor, int percent) {
+    @CsvSource({
+        "1, 3, 90, true",
+        "1, 10, 70, true",
+        "100, 3, 90, true",
+        "100, 10, 70, true",
+        "3000, 3, 90, true",
+        "3000, 10, 70, true",
+        "1, 10, 70, false",
+        "100, 3, 90, false"
+    })
+    void rateInTimeStaysNearCapacityAndEveryRefusedRouteIsVerifiedLater(
+            int sessionCount, int loadFactor, int percent, boolean isAscending) {
+        hasAscendingIds = isAscending;
         List<Router> flood = addFlood(sessionCount, loadFactor);
         runFor(500);
         runFor(1_000);
 
         assertThat(flood.stream().mapToInt(router -> router.inTimeCount).sum()).isGreaterThan(CAPACITY * percent / 100);
-        assertThat(flood).allMatch(router -> router.maxWaitNanos < 100 * MILLI);
+        assertThat(flood)
+                .allMatch(router -> router.maxWaitNanos < (isAscending && sessionCount < 1_000 ? 60 : 100) * MILLI);
         flood.forEach(router -> router.setRate(0));
         runFor(1_500 * loadFactor);
         assertThat(flood).allMatch(router -> router.arrivals.isEmpty() && router.unverifiedCount == 0);
@@ -235,9 +254,9 @@ class SessionSchedulerTest {
         Router router = addFlood(1, 10).get(0);
         router.maxWaitingCount = 10_000;
 
-        runFor(1_000);
+        runFor(100);
 
-        assertThat(router.arrivals.size()).isLessThan(12_000);
-        assertThat(router.inTimeCount).isGreaterThan(CAPACITY * 7 / 10);
+        assertThat(router.arrivals.size()).isBetween(9_000, 10_001);
+        assertThat(router.inTimeCount).isGreaterThan(CAPACITY * 7 / 100);
     }
 }

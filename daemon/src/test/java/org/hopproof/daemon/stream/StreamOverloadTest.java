@@ -27,7 +27,6 @@ class StreamOverloadTest implements StreamListener {
     private static final int FIRST_ASN = 1_000;
     private static final int REQUEST_COUNT = 60_000;
     private static final int MIN_FRAME_BYTES = 28;
-    private static final int ROUTE_COUNT = 20_000;
 
     /** By route id, the ASN of the path that the client takes its current verdict to be about; 0 without a verdict. */
     private final Map<Long, Integer> verifiedAsns = new ConcurrentHashMap<>();
@@ -60,7 +59,8 @@ class StreamOverloadTest implements StreamListener {
     private void sendRequests(StreamSession session) {
         SplittableRandom random = new SplittableRandom(1);
         for (int asn = FIRST_ASN; asn < FIRST_ASN + REQUEST_COUNT; asn++) {
-            long routeId = random.nextInt(ROUTE_COUNT);
+            // Ascending ids can be refused on arrival, and the others cannot.
+            long routeId = random.nextBoolean() ? asn / 3 : random.nextInt(asn / 3);
             if (asn % 10 == 0) {
                 session.verify(asn, Update.of(Role.PROVIDER, asn), false);
                 session.withdraw(routeId);
