@@ -33,7 +33,7 @@ public final class VectorBlake3 {
 
     private VectorBlake3() {}
 
-    /** After {@link #runRounds} has reflected the state, column {@code i} holds the diagonal {@code -i}. */
+    /** After {@link #compress} has reflected the state, column {@code i} holds the diagonal {@code -i}. */
     private static int[] createSchedule() {
         int[] words = ScalarBlake3.createSchedule();
         int[] indices = new int[words.length];
@@ -43,12 +43,6 @@ public final class VectorBlake3 {
             indices[step] = words[source] * LANE_COUNT;
         }
         return indices;
-    }
-
-    /** See {@link ScalarBlake3#compress}. */
-    public static void compress(int[] state, int[] message, int[] output) {
-        runRounds(state, message, output);
-        foldOutput(state, output);
     }
 
     /** See {@link ScalarBlake3#orderChildren}. */
@@ -66,24 +60,13 @@ public final class VectorBlake3 {
         }
     }
 
-    private static void foldOutput(int[] state, int[] output) {
-        for (int index = 0; index < HASH_LENGTH; index += LANE_COUNT) {
-            IntVector low = IntVector.fromArray(SPECIES, output, index);
-            IntVector high = IntVector.fromArray(SPECIES, output, HASH_LENGTH + index);
-            IntVector key = IntVector.fromArray(SPECIES, state, index);
-            if (low.getClass() != CLASS || high.getClass() != CLASS || key.getClass() != CLASS) {
-                throw WRONG_CLASS;
-            }
-            low.lanewise(XOR, high).intoArray(output, index);
-            high.lanewise(XOR, key).intoArray(output, HASH_LENGTH + index);
-        }
-    }
-
     /**
-     * Each iteration is half a round: it mixes the four columns of the rows a to d, and reflects the state. That turns
+     * See {@link ScalarBlake3#compress}.
+     *
+     * <p>Each iteration is half a round: it mixes the four columns of the rows a to d, and reflects the state. That turns
      * the diagonals into columns and back, so both halves share one loop body, which halves the time to compile it.
      */
-    private static void runRounds(int[] state, int[] message, int[] output) {
+    public static void compress(int[] state, int[] message, int[] output) {
         IntVector a0 = IntVector.fromArray(SPECIES, state, 0 * LANE_COUNT);
         IntVector a1 = IntVector.fromArray(SPECIES, state, 1 * LANE_COUNT);
         IntVector a2 = IntVector.fromArray(SPECIES, state, 2 * LANE_COUNT);
@@ -199,6 +182,40 @@ public final class VectorBlake3 {
             d1 = d2;
             d2 = swapped;
         }
+        if (a0.getClass() != CLASS
+                || a1.getClass() != CLASS
+                || a2.getClass() != CLASS
+                || a3.getClass() != CLASS
+                || b0.getClass() != CLASS
+                || b1.getClass() != CLASS
+                || b2.getClass() != CLASS
+                || b3.getClass() != CLASS
+                || c0.getClass() != CLASS
+                || c1.getClass() != CLASS
+                || c2.getClass() != CLASS
+                || c3.getClass() != CLASS
+                || d0.getClass() != CLASS
+                || d1.getClass() != CLASS
+                || d2.getClass() != CLASS
+                || d3.getClass() != CLASS) {
+            throw WRONG_CLASS;
+        }
+        a0 = a0.lanewise(XOR, c0);
+        a1 = a1.lanewise(XOR, c1);
+        a2 = a2.lanewise(XOR, c2);
+        a3 = a3.lanewise(XOR, c3);
+        b0 = b0.lanewise(XOR, d0);
+        b1 = b1.lanewise(XOR, d1);
+        b2 = b2.lanewise(XOR, d2);
+        b3 = b3.lanewise(XOR, d3);
+        c0 = c0.lanewise(XOR, IntVector.fromArray(SPECIES, state, 0 * LANE_COUNT));
+        c1 = c1.lanewise(XOR, IntVector.fromArray(SPECIES, state, 1 * LANE_COUNT));
+        c2 = c2.lanewise(XOR, IntVector.fromArray(SPECIES, state, 2 * LANE_COUNT));
+        c3 = c3.lanewise(XOR, IntVector.fromArray(SPECIES, state, 3 * LANE_COUNT));
+        d0 = d0.lanewise(XOR, IntVector.fromArray(SPECIES, state, 4 * LANE_COUNT));
+        d1 = d1.lanewise(XOR, IntVector.fromArray(SPECIES, state, 5 * LANE_COUNT));
+        d2 = d2.lanewise(XOR, IntVector.fromArray(SPECIES, state, 6 * LANE_COUNT));
+        d3 = d3.lanewise(XOR, IntVector.fromArray(SPECIES, state, 7 * LANE_COUNT));
         if (a0.getClass() != CLASS
                 || a1.getClass() != CLASS
                 || a2.getClass() != CLASS
