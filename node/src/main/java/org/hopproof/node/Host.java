@@ -72,6 +72,7 @@ public final class Host implements Closeable {
                 hostTransport.getEndpoint(),
                 mirror::getView,
                 clock);
+        mirror.addListener(verifiers::handleSync);
         AnswerCheck answerCheck = provers.getAnswerCheck();
         nodes = provers.getProvers().stream()
                 .map(prover -> new Node(

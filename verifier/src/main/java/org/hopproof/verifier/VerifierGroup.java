@@ -1,5 +1,7 @@
 package org.hopproof.verifier;
 
+import org.hopproof.log.directory.Directory;
+import java.util.concurrent.RejectedExecutionException;
 import io.netty.channel.EventLoop;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -50,6 +52,7 @@ public final class VerifierGroup {
     private final List<EventLoop> eventLoops;
     private final AtomicInteger assignedCount = new AtomicInteger();
     private volatile AspaRecords aspaRecords = AspaRecords.EMPTY;
+    private @Nullable Directory syncedDirectory;
 
     public VerifierGroup(
             List<EventLoop> eventLoops,
@@ -99,6 +102,23 @@ public final class VerifierGroup {
     /** Replaces the public records that stand in for non-members. Watched routes follow within about a second. */
     public void setAspaRecords(AspaRecords records) {
         aspaRecords = records;
+    }
+
+    /**
+     * Makes every event loop take a new directory now. An idle loop would otherwise compare it with the one of its last
+     * update, which may be that of the host's start, while its next update waits. Called by one thread at a time.
+     */
+    @SuppressWarnings("ReferenceEquality")
+    public void handleSync(LogView view) {
+        if (view.directory() == syncedDirectory) {
+            return;
+        }
+        syncedDirectory = view.directory();
+        try {
+            loops.forEach(loop -> loop.eventLoop.execute(loop.log::refresh));
+        } catch (RejectedExecutionException e) {
+            // The host is stopping.
+        }
     }
 
     public VerifierStatistics getStatistics(int connectedHostCount) {

@@ -147,4 +147,13 @@ class SchedulingTest extends SimulationTestBase {
 
         assertThat(federation.isIdle()).isTrue();
     }
+
+    @Test
+    void idleEventLoopsTakeANewDirectoryBeforeTheirFirstUpdate() {
+        federation.admitMember(NON_MEMBER);
+        federation.advanceTime(1);
+
+        assertThat(federation.group.loops)
+                .allSatisfy(loop -> assertThat(loop.log.getDirectory()).isSameAs(federation.log.getDirectory()));
+    }
 }

@@ -214,6 +214,9 @@ final class SimulatedFederation implements Clock {
     void syncLog() {
         if (isLogReachable) {
             view = new LogView(log.getDirectory(), TimeUnit.MILLISECONDS.toNanos(nowMillis), nowMillis);
+            if (group != null) {
+                group.handleSync(view);
+            }
         }
     }
 
