@@ -32,6 +32,10 @@ public final class HashSlots {
         return (int) (table[hash & (table.length - 1)] + table[(hash + 3) & (table.length - 1)]);
     }
 
+    public int getCapacity() {
+        return slots.length;
+    }
+
     public void setSlot(int position, int hash, int index) {
         slots[position] = (long) hash << 32 | (index + 1);
     }

@@ -1,5 +1,6 @@
 package org.hopproof.verifier;
 
+import org.hopproof.verifier.path.SharedTokens;
 import io.netty.channel.EventLoop;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -38,6 +39,7 @@ public final class NetworkVerifier implements Verifier, WatchedTable {
     // Created at first use, because most networks of a lab never verify.
     private @Nullable List<EventLoop> eventLoops;
     private @Nullable AnswerCache cache;
+    private @Nullable Map<VerifierLoop, SharedTokens> sharedTokensByLoop;
 
     NetworkVerifier(int asn, OwnPolicy ownPolicy, VerifierGroup group) {
         this.asn = asn;
@@ -150,10 +152,16 @@ public final class NetworkVerifier implements Verifier, WatchedTable {
                 .toList();
     }
 
+    synchronized SharedTokens getSharedTokens(VerifierLoop loop) {
+        if (sharedTokensByLoop == null) {
+            sharedTokensByLoop = new HashMap<>();
+        }
+        return sharedTokensByLoop.computeIfAbsent(loop, unused -> new SharedTokens(group.routeMemory));
+    }
+
     private synchronized boolean isAnswered(BlockedHop hop) {
-        long[] words = new long[2];
-        Objects.requireNonNull(cache).loadWords(new int[] {hop.prover(), hop.subject()}, 1, words);
-        return LinkEnd.getCurrentAnswer(words[0], group.viewSupplier.get().directory()) != Answer.NONE;
+        long word = Objects.requireNonNull(cache).findWord(hop.prover(), hop.subject());
+        return LinkEnd.getCurrentAnswer(word, group.viewSupplier.get().directory()) != Answer.NONE;
     }
 
     /** Calls {@code visitor} for each of this network's route tables, on the table's event loop. */

@@ -1,7 +1,10 @@
 package org.hopproof.verifier;
 
+import org.hopproof.verifier.path.QueuedUpdate;
+import org.hopproof.verifier.path.PathEncoder;
+import org.hopproof.verifier.cache.AnswerCache;
+import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLong;
-import org.hopproof.core.path.NormalizedPath;
 import org.hopproof.core.path.Update;
 import org.hopproof.core.verdict.Reason;
 import org.hopproof.core.verdict.Result;
@@ -50,23 +53,15 @@ final class Session implements VerifierSession, RouteTable.Listener {
     @Override
     public void verify(long requestId, Update update, boolean withEvidence) {
         recordArrival();
-        NormalizedPath path = loop.pipeline.getScratchPath();
-        String error = path.loadUpdate(update, querier.asn());
-        Result result = error != null
-                ? Result.refuse(Reason.MALFORMED_PATH, error)
-                : withEvidence ? null : loop.pipeline.readScratchPath(requests);
-        if (result != null) {
-            completeRequest(requestId, result);
-            return;
+        QueuedUpdate entry = loop.updates.getNextEntry();
+        String error = loadEntry(entry, requestId, update);
+        if (error != null) {
+            completeRequest(requestId, Result.refuse(Reason.MALFORMED_PATH, error));
+        } else if (withEvidence) {
+            submitRequest(createRequestTable(EvidenceCollector.createQuerier(entry.path, querier)), entry);
+        } else {
+            loop.updates.addUpdate(this, UpdateQueue.VERIFY);
         }
-        if (requests.isFull()) {
-            requests = createRequestTable(querier);
-        }
-        RequestTable target =
-                withEvidence ? createRequestTable(EvidenceCollector.createQuerier(path, querier)) : requests;
-        loop.encoder.encodePath(path, update);
-        loop.pipeline.submitPath(
-                target, target.addRequest(requestId, loop.encoder), arrivalMillis, Evaluation.FOREGROUND);
         endCall();
     }
 
@@ -77,9 +72,33 @@ final class Session implements VerifierSession, RouteTable.Listener {
         }
         recordArrival();
         if (table == null) {
-            table = new RouteTable(verifier.ownPolicy, querier, loop.watcher, this, listener.getPrefixSource());
+            table = new RouteTable(
+                    verifier.ownPolicy,
+                    querier,
+                    loop.watcher,
+                    this,
+                    listener.getPrefixSource(),
+                    verifier.getSharedTokens(loop));
         }
-        table.announceRoute(routeId, update, arrivalMillis);
+        RouteTable target = table;
+        QueuedUpdate entry = loop.updates.getNextEntry();
+        String error = loadEntry(entry, routeId, update);
+        if (error != null) {
+            loop.updates.addUpdate(this, UpdateQueue.WITHDRAW);
+            loop.updates.runUpdates();
+            if (!isClosed) {
+                target.refuseMalformedRoute(routeId, update, error);
+            }
+        } else {
+            entry.key = PathEncoder.hashPath(entry.path, update);
+            entry.isMemoryExhausted = loop.updates.isMemoryExhausted();
+            // A refusal at a limit is reported during the call.
+            boolean mayBeRefused = entry.isMemoryExhausted || target.isNearlyFull();
+            loop.updates.addUpdate(this, UpdateQueue.ANNOUNCE);
+            if (mayBeRefused) {
+                loop.updates.runUpdates();
+            }
+        }
         endCall();
     }
 
@@ -99,7 +118,10 @@ final class Session implements VerifierSession, RouteTable.Listener {
     @Override
     public void withdraw(long routeId) {
         if (table != null) {
-            table.withdrawRoute(routeId);
+            recordArrival();
+            loop.updates.getNextEntry().id = routeId;
+            loop.updates.addUpdate(this, UpdateQueue.WITHDRAW);
+            endCall();
         }
     }
 
@@ -131,6 +153,67 @@ final class Session implements VerifierSession, RouteTable.Listener {
             table.close();
             table = null;
         }
+    }
+
+    AnswerCache getCache() {
+        return querier.cache();
+    }
+
+    /** See {@link RouteTable#prefetchRoutes}. */
+    int prefetchRoutes(int level, boolean isAnnouncement, QueuedUpdate[] updates, int start, int end) {
+        return table == null ? 0 : table.prefetchRoutes(level, isAnnouncement, updates, start, end);
+    }
+
+    /**
+     * Applies a range of {@code updates} of one {@code kind}. The links of requests are in the pipeline's batch, from
+     * {@code linkIndex} on. A failure ends this session, and no other of the queue.
+     */
+    void applyUpdates(int kind, QueuedUpdate[] updates, int start, int end, int linkIndex) {
+        try {
+            for (int index = start; index < end && !isClosed; index++) {
+                if (kind == UpdateQueue.VERIFY) {
+                    applyRequest(updates[index], linkIndex + index - start);
+                } else if (kind == UpdateQueue.ANNOUNCE) {
+                    Objects.requireNonNull(table).announceRoute(updates[index]);
+                } else {
+                    Objects.requireNonNull(table).withdrawRoute(updates[index].id);
+                }
+            }
+        } catch (RuntimeException e) {
+            LOG.error("an update of the client '{}' failed", clientName, e);
+            onTableAbort("the node failed to process an update; see its log");
+        }
+    }
+
+    /** Follows the application of the whole queue, for a range of announcements. */
+    void deliverStoredResults(QueuedUpdate[] updates, int start, int end) {
+        for (int index = start; index < end && table != null; index++) {
+            table.deliverStoredResult(updates[index]);
+        }
+    }
+
+    private void applyRequest(QueuedUpdate entry, int linkIndex) {
+        Result result = loop.pipeline.readPath(requests, entry.path, linkIndex);
+        if (result != null) {
+            completeRequest(entry.id, result);
+            return;
+        }
+        if (requests.isFull()) {
+            requests = createRequestTable(querier);
+        }
+        submitRequest(requests, entry);
+    }
+
+    private void submitRequest(RequestTable target, QueuedUpdate entry) {
+        loop.encoder.encodePath(entry.path, entry.attributes);
+        loop.pipeline.submitPath(
+                target, target.addRequest(entry.id, loop.encoder), entry.arrivalMillis, Evaluation.FOREGROUND);
+    }
+
+    private @Nullable String loadEntry(QueuedUpdate entry, long entryId, Update update) {
+        entry.id = entryId;
+        entry.arrivalMillis = arrivalMillis;
+        return entry.loadUpdate(update, querier.asn());
     }
 
     void completeRequest(long requestId, Result result) {
@@ -208,7 +291,7 @@ final class Session implements VerifierSession, RouteTable.Listener {
 
     private void endCall() {
         if (!isInBatch) {
-            loop.pipeline.runStages();
+            loop.updates.runUpdates();
         }
     }
 

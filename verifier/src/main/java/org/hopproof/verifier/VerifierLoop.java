@@ -21,6 +21,7 @@ final class VerifierLoop {
     final EventLoop eventLoop;
     final LogReader log;
     final Pipeline pipeline;
+    final UpdateQueue updates;
     final PathEncoder encoder = new PathEncoder();
     final WatchScheduler watcher;
     final VerifierCounters counters = new VerifierCounters();
@@ -47,6 +48,7 @@ final class VerifierLoop {
         outboxes = new LongArrayList[loopCount];
         long maxWaitingBytes = (long) (Runtime.getRuntime().maxMemory() * WAITING_HEAP_SHARE / loopCount);
         pipeline = new Pipeline(loops.size(), log, sources, aspaSupplier, this::forwardMessage, maxWaitingBytes);
+        updates = new UpdateQueue(log, pipeline, routeMemory);
         watcher = new WatchScheduler(eventLoop, log, pipeline, aspaSupplier, routeMemory);
     }
 

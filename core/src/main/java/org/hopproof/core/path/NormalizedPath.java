@@ -38,6 +38,15 @@ public final class NormalizedPath {
         length = newLength;
     }
 
+    /** Uses no {@code System.arraycopy}, whose masked stores block the loads that follow until they have retired. */
+    public void copyAsns(int[] source, int offset, int newLength) {
+        resize(newLength);
+        int[] target = asns;
+        for (int index = 0; index < newLength; index++) {
+            target[index] = source[offset + index];
+        }
+    }
+
     public int getHopCount() {
         return length - 1;
     }

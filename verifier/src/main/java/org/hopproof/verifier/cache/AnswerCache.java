@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * the old one sees older facts. The table has what a verdict needs; what only a question needs is in LinkDetails.
  */
 /**
- * One network's verified answers, shared by its event loops. {@link #loadWords} and {@link
+ * One network's verified answers, shared by its event loops. A {@link LinkBatch}, {@link #findWord} and {@link
  * #getOutcomeCount} are thread-safe. Every other method needs the {@link CacheLock}.
  *
  * <p>An {@code end} is the position of one end's {@link LinkEnd} word, and {@code end ^ 1} is that of the other end. It
@@ -78,32 +78,48 @@ public final class AnswerCache {
         return (long) Math.min(asn, otherAsn) << 32 | Integer.toUnsignedLong(Math.max(asn, otherAsn));
     }
 
-    /**
-     * Writes the {@link LinkEnd} word of each hop's sender to {@code words[2 * hop]}, and its receiver's after it. Both
-     * are 0 for a link that is not cached.
-     */
-    public void loadWords(int[] asns, int hopCount, long[] words) {
+    /** Returns the {@link LinkEnd} word of {@code prover} on its link to {@code subject}, or 0. */
+    public long findWord(int prover, int subject) {
         long[] entries = table;
-        for (int hop = 0; hop < hopCount; hop++) {
-            int entry = findEntry(entries, getKey(asns[hop], asns[hop + 1]));
-            if (entry < 0) {
-                words[2 * hop] = 0;
-                words[2 * hop + 1] = 0;
-            } else {
-                int sender = getEnd(entry, asns[hop], asns[hop + 1]);
-                words[2 * hop] = (long) WORDS.getOpaque(entries, sender);
-                words[2 * hop + 1] = (long) WORDS.getOpaque(entries, sender ^ 1);
-            }
-        }
+        int entry = findEntry(entries, getKey(prover, subject));
+        return entry < 0 ? 0 : (long) WORDS.getOpaque(entries, getEnd(entry, prover, subject));
     }
 
-    /** Returns a number that changes, perhaps after a delay, whenever a question has ended. It starts at 0. */
+    long[] getEntries() {
+        return table;
+    }
+
+    /** Loads the two cache lines in which a probe from {@code homeEntry} usually ends. The caller must keep the result. */
+    static int prefetchEntry(long[] entries, int homeEntry) {
+        return (int) (entries[homeEntry] + entries[(homeEntry + 2 * STRIDE - 1) & (entries.length - 1)]);
+    }
+
+    /** Writes the words of a link's ends to {@code words}, or zeros if it is absent. Returns the sender's end, or {@link #NO_END}. */
+    static int loadLink(long[] entries, int homeEntry, int sender, int receiver, long[] words, int offset) {
+        int entry = findEntry(entries, homeEntry, getKey(sender, receiver));
+        if (entry < 0) {
+            words[offset] = 0;
+            words[offset + 1] = 0;
+            return NO_END;
+        }
+        int end = getEnd(entry, sender, receiver);
+        words[offset] = (long) WORDS.getOpaque(entries, end);
+        words[offset + 1] = (long) WORDS.getOpaque(entries, end ^ 1);
+        return end;
+    }
+
+    /** Like {@link #prefetchEntry}, for the details of {@code end}. */
+    int prefetchDetails(long[] entries, int end) {
+        return details.prefetchEnd(((int) entries[getStateIndex(end)] & DETAILS_MASK) + (end & 1));
+    }
+
+    /** Returns a number that changes after an outcome has changed a word. It starts at 0. */
     public int getOutcomeCount() {
-        return details.outcomeCount;
+        return details.getOutcomeCount();
     }
 
     public void countOutcome() {
-        details.outcomeCount++;
+        details.countOutcome();
     }
 
     /** Returns the end of {@code prover} on its link to {@code subject}, or {@link #NO_END}. */
@@ -287,13 +303,18 @@ public final class AnswerCache {
         return targetEntry;
     }
 
-    private static int getHomeEntry(long[] entries, long key) {
+    static int getHomeEntry(long[] entries, long key) {
         return (int) SecretHash.hashLong(key) & (entries.length - STRIDE);
     }
 
-    /** Returns the entry of {@code key}, or the complement of the empty entry at which it belongs. */
     private static int findEntry(long[] entries, long key) {
-        for (int entry = getHomeEntry(entries, key); ; entry = (entry + STRIDE) & (entries.length - STRIDE)) {
+        return findEntry(entries, getHomeEntry(entries, key), key);
+    }
+
+    /** Returns the entry of {@code key}, or the complement of the empty entry at which it belongs. */
+    private static int findEntry(long[] entries, int homeEntry, long key) {
+        int mask = entries.length - STRIDE;
+        for (int entry = homeEntry; ; entry = (entry + STRIDE) & mask) {
             long found = (long) WORDS.getAcquire(entries, entry);
             if (found == key) {
                 return entry;

@@ -1,5 +1,6 @@
 package org.hopproof.verifier.cache;
 
+import java.util.concurrent.atomic.AtomicInteger;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
@@ -25,8 +26,8 @@ final class LinkDetails {
     private static final int NEXT_BITS = 25;
     private static final int NEXT_MASK = (1 << NEXT_BITS) - 1;
 
-    /** Read without the lock, as a hint. It is here to keep writes off the cache line of the table's reference. */
-    int outcomeCount;
+    /** Read without the lock. It is here to keep writes off the cache line of the table's reference. */
+    private final AtomicInteger outcomeCount = new AtomicInteger();
 
     private long[][] pages = new long[1][];
     private int endCount;
@@ -36,6 +37,21 @@ final class LinkDetails {
 
     private int nodeCount = 1;
     private int firstFreeNode;
+
+    int getOutcomeCount() {
+        return outcomeCount.getAcquire();
+    }
+
+    void countOutcome() {
+        outcomeCount.setRelease(outcomeCount.getPlain() + 1);
+    }
+
+    /** Needs no lock, so {@code id} may be outdated. The caller must keep the result. */
+    int prefetchEnd(int id) {
+        long[][] current = pages;
+        long[] page = current[id >> PAGE_SHIFT & current.length - 1];
+        return page == null ? 0 : (int) (page[getOffset(id)] + page[getOffset(id) + STRIDE - 1]);
+    }
 
     int getLinkCount() {
         return endCount / 2;

@@ -44,13 +44,23 @@ public final class LinkEnd {
     }
 
     /** Returns the ordinal of the answer, or that of {@link Answer#NONE} when it is not from the current epoch. */
-    public static int getCurrentAnswerCode(long word, Directory directory) {
+    private static int getCurrentAnswerCode(long word, Directory directory) {
         int answer = (int) word & ANSWER_MASK;
         // Without an answer it reads index 0, which costs neither a branch nor a cache miss.
         int index = getIndex(word) & -answer >> 31;
         // Another event loop may have written the word from a larger directory.
         int difference = index < directory.getSize() ? directory.getEpoch(index) ^ getEpoch(word) : 1;
         return answer & ~((difference | -difference) >> 31);
+    }
+
+    /** Returns {@code word} without its answer if that is not from the current epoch. */
+    static long clearOutdatedAnswer(long word, Directory directory) {
+        return (word & ~ANSWER_MASK) | getCurrentAnswerCode(word, directory);
+    }
+
+    /** Returns the ordinal of the answer, of whichever epoch. */
+    public static int getAnswerCode(long word) {
+        return (int) word & ANSWER_MASK;
     }
 
     public static Answer getCurrentAnswer(long word, Directory directory) {

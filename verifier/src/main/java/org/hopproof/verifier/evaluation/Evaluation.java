@@ -212,9 +212,18 @@ public final class Evaluation extends SlotTable<PathSource> {
         getOwner().store.setEndFlags(getPathId(), endIndex, flags | END_WAITING | (hasFlag(SENT) ? 0 : END_INITIAL));
     }
 
+    void selectWaiter(long waiter) {
+        selectSlot((int) (waiter >>> END_INDEX_BITS) & (1 << SLOT_BITS) - 1);
+    }
+
+    /** See {@link PathStore#prefetchPath}. */
+    int prefetchPath() {
+        return getOwner().store.prefetchPath(getPathId());
+    }
+
     /** Selects the evaluation of {@code waiter}, and ends its wait with one of the outcomes of {@link Waiters}. */
     void recordOutcome(long waiter, int outcome) {
-        selectSlot((int) (waiter >>> END_INDEX_BITS) & (1 << SLOT_BITS) - 1);
+        selectWaiter(waiter);
         int endIndex = (int) waiter & (1 << END_INDEX_BITS) - 1;
         int missFlags =
                 outcome == Waiters.AWAITED ? END_MISSED | END_AWAITED : outcome == Waiters.MISSED ? END_MISSED : 0;

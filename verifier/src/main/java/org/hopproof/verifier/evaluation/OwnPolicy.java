@@ -36,7 +36,7 @@ public final class OwnPolicy {
             return policy;
         }
 
-        int getEpoch() {
+        public int getEpoch() {
             return committed.getEpoch();
         }
 

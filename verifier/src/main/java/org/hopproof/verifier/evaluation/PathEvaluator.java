@@ -14,7 +14,7 @@ import org.hopproof.core.verdict.Result;
 import org.hopproof.core.verdict.Verdict;
 import org.hopproof.core.verdict.VerdictRules;
 import org.hopproof.log.directory.Directory;
-import org.hopproof.verifier.cache.AnswerCache;
+import org.hopproof.verifier.cache.LinkBatch;
 import org.hopproof.verifier.cache.LinkEnd;
 import org.hopproof.verifier.fetch.EvidenceCollector;
 import org.hopproof.verifier.fetch.LogReader;
@@ -55,11 +55,13 @@ final class PathEvaluator {
         this.aspaSupplier = aspaSupplier;
     }
 
-    /** Returns true when {@link #result} is final, and false when answers in the gap may change it. */
-    boolean readPath(PathSource source) {
+    /**
+     * Returns true when {@link #result} is final, and false when answers in the gap may change it. {@code links} has the
+     * path's words at {@code index}.
+     */
+    boolean readPath(PathSource source, LinkBatch links, int index) {
         NormalizedPath path = evaluation.path;
         int hopCount = path.getHopCount();
-        AnswerCache cache = source.querier.cache();
         evaluation.isRetryable = false;
         evaluation.lacksLinkToken = false;
         evaluation.awaitsPeerClaims = false;
@@ -67,11 +69,11 @@ final class PathEvaluator {
             return setUnproven(source, Reason.STALE_LOG);
         }
         Directory directory = log.getDirectory();
+        OwnPolicy.Snapshot own = source.readView(log);
         Relation relation = Relation.NONE;
         if (path.getRole() == Role.OBSERVER) {
             result.reset(hopCount);
         } else {
-            OwnPolicy.Snapshot own = source.ownPolicy.findSnapshot(directory);
             if (own == null) {
                 return setUnproven(source, Reason.NO_COMMITMENT);
             }
@@ -80,8 +82,7 @@ final class PathEvaluator {
         }
         relationOrdinal = relation.ordinal();
         isDownstream = !VerdictRules.selectsUpstream(path.getRole(), relation);
-        cache.loadWords(path.asns, hopCount, words);
-        readHops(path.asns, hopCount, directory);
+        readHops(path.asns, hopCount, links.getWords(), links.getOffset(index));
         boolean isFinal = gapStart == gapEnd
                 || (isDownstream && gapEnd - gapStart == 1 && result.getHopType(gapStart) == HopType.PEER);
         if (isFinal) {
@@ -141,7 +142,7 @@ final class PathEvaluator {
         return codes;
     }
 
-    private void readHops(int[] asns, int hopCount, Directory directory) {
+    private void readHops(int[] asns, int hopCount, long[] batchWords, int offset) {
         byte[] codes = result.hopCodes;
         int[] epochs = result.epochs;
         int[] resultAsns = result.asns;
@@ -152,10 +153,12 @@ final class PathEvaluator {
         int upRampBit = 1;
         int mutualTransitBit = 0;
         for (int hop = 0; hop < hopCount; hop++) {
-            long sender = words[2 * hop];
-            long receiver = words[2 * hop + 1];
-            int senderAnswer = LinkEnd.getCurrentAnswerCode(sender, directory);
-            int receiverAnswer = LinkEnd.getCurrentAnswerCode(receiver, directory);
+            long sender = batchWords[offset + 2 * hop];
+            long receiver = batchWords[offset + 2 * hop + 1];
+            words[2 * hop] = sender;
+            words[2 * hop + 1] = receiver;
+            int senderAnswer = LinkEnd.getAnswerCode(sender);
+            int receiverAnswer = LinkEnd.getAnswerCode(receiver);
             codes[hop] = HOP_CODES[receiverAnswer << 2 | senderAnswer];
             epochs[2 * hop] = LinkEnd.getEpoch(sender);
             epochs[2 * hop + 1] = LinkEnd.getEpoch(receiver);

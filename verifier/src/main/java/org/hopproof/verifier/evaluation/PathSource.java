@@ -1,5 +1,6 @@
 package org.hopproof.verifier.evaluation;
 
+import org.hopproof.verifier.fetch.LogReader;
 import org.hopproof.core.policy.Policy;
 import org.hopproof.core.verdict.Result;
 import org.hopproof.verifier.fetch.Querier;
@@ -18,6 +19,11 @@ public abstract class PathSource {
     protected final PathStore store;
     final Backlog backlog;
 
+    private OwnPolicy.@Nullable Snapshot ownSnapshot;
+    private long refreshCount = -1;
+    private int logVersion;
+    private int viewVersion;
+
     protected PathSource(OwnPolicy ownPolicy, Querier querier, PathStore store, Backlog backlog) {
         this.ownPolicy = ownPolicy;
         this.querier = querier;
@@ -25,11 +31,36 @@ public abstract class PathSource {
         this.backlog = backlog;
     }
 
+    /** Returns {@link OwnPolicy#findSnapshot}, which it calls once for each refresh of {@code log}. */
+    @SuppressWarnings("ReferenceEquality")
+    protected final OwnPolicy.@Nullable Snapshot readView(LogReader log) {
+        if (log.getRefreshCount() != refreshCount) {
+            refreshCount = log.getRefreshCount();
+            OwnPolicy.Snapshot snapshot = ownPolicy.findSnapshot(log.getDirectory());
+            if (snapshot != ownSnapshot || log.getVersion() != logVersion) {
+                ownSnapshot = snapshot;
+                logVersion = log.getVersion();
+                viewVersion++;
+            }
+        }
+        return ownSnapshot;
+    }
+
+    /** Returns a number that changes when {@link #readView} finds a change of the log or of the own policy. */
+    protected final int getViewVersion() {
+        return viewVersion;
+    }
+
     /** Receives the result of a submitted path. Both arguments are reused after the call. */
     protected abstract void completePath(Evaluation evaluation, Result result);
 
     /** Reports that the pipeline no longer needs the record of {@code pathId}. It must call no listener. */
     protected abstract void releasePath(int pathId);
+
+    /** Loads what {@link #completePath} will write into the core's cache. The caller must keep the result. */
+    protected int prefetchResultTarget(int pathId) {
+        return 0;
+    }
 
     /** Returns whether a path that has had its result gets another when a missing answer arrives. */
     protected boolean acceptsLateResult(int pathId) {

@@ -1,5 +1,6 @@
 package org.hopproof.verifier.evaluation;
 
+import org.hopproof.verifier.cache.LinkBatch;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.function.Supplier;
 import org.hopproof.core.path.NormalizedPath;
@@ -35,7 +36,7 @@ public final class Pipeline implements Waiters {
     public static final int MAX_LOOP_COUNT = 256;
 
     /** The state of this many paths stays in a core's first cache from one stage to the next. */
-    static final int BATCH_SIZE = 32;
+    static final int BATCH_SIZE = LinkBatch.CAPACITY;
 
     /**
      * A watched path that has had its result has another after each outcome, and goes on asking until this age. That is less
@@ -62,11 +63,15 @@ public final class Pipeline implements Waiters {
     private final PathEvaluator evaluator;
     private final QuestionPlanner planner;
     private final int[] batch = new int[BATCH_SIZE];
+    private final LinkBatch links = new LinkBatch();
 
     /** Each is a waiter and its outcome. */
     private final LongArrayList messages = new LongArrayList();
 
     private boolean isRunning;
+
+    @SuppressWarnings("UnusedVariable")
+    private int prefetchSum;
 
     /** {@code maxWaitingBytes} is the memory of this loop's waiting paths, past which new ones are refused. */
     public Pipeline(
@@ -96,14 +101,16 @@ public final class Pipeline implements Waiters {
         return scheduler;
     }
 
-    /** Returns the path that a caller may fill and use until the stages run again. */
-    public NormalizedPath getScratchPath() {
-        return evaluation.path;
+    /** Returns the batch that a caller may fill and use, and must clear before the stages run again. */
+    public LinkBatch getLinks() {
+        return links;
     }
 
-    /** Returns the reused result of the scratch path if the cache decides it, and otherwise null. */
-    public @Nullable Result readScratchPath(PathSource source) {
-        return evaluator.readPath(source) ? evaluator.result : null;
+    /** Returns the reused result of {@code path}, which is at {@code index} of {@link #getLinks}, or null if the cache does not decide it. */
+    public @Nullable Result readPath(PathSource source, NormalizedPath path, int index) {
+        evaluation.path.setRole(path.getRole());
+        evaluation.path.copyAsns(path.asns, 0, path.length);
+        return evaluator.readPath(source, links, index) ? evaluator.result : null;
     }
 
     /**
@@ -115,9 +122,6 @@ public final class Pipeline implements Waiters {
     public void submitPath(PathSource source, int pathId, long arrivalMillis, int mode) {
         evaluation.start(source, pathId, arrivalMillis, mode);
         scheduler.markReady();
-        if (scheduler.getReadyCount() >= BATCH_SIZE) {
-            runStages();
-        }
     }
 
     /** Reports that the path of the evaluation in {@code slot} now has {@code pathId}. Not during {@link #runStages}. */
@@ -151,7 +155,8 @@ public final class Pipeline implements Waiters {
         try {
             wakePaths();
             for (int count = scheduler.pollBatch(batch); count > 0; count = scheduler.pollBatch(batch)) {
-                planPaths(readPaths(count));
+                loadLinks(count);
+                stepPaths(count);
                 dispatcher.sendLookups();
                 wakePaths();
             }
@@ -161,83 +166,102 @@ public final class Pipeline implements Waiters {
     }
 
     private void wakePaths() {
-        for (int index = 0; index < messages.size(); index++) {
-            int outcome = (int) messages.getLong(index) & (1 << OUTCOME_BITS) - 1;
-            evaluation.recordOutcome(messages.getLong(index) >>> OUTCOME_BITS, outcome);
-            scheduler.handleOutcome(outcome != PROVIDER);
+        for (int start = 0; start < messages.size(); start += BATCH_SIZE) {
+            int end = Math.min(start + BATCH_SIZE, messages.size());
+            int sum = 0;
+            for (int index = start; index < end; index++) {
+                evaluation.selectWaiter(messages.getLong(index) >>> OUTCOME_BITS);
+                sum += evaluation.prefetchSlot();
+            }
+            for (int index = start; index < end; index++) {
+                evaluation.selectWaiter(messages.getLong(index) >>> OUTCOME_BITS);
+                sum += evaluation.prefetchPath();
+            }
+            prefetchSum += sum;
+            for (int index = start; index < end; index++) {
+                int outcome = (int) messages.getLong(index) & (1 << OUTCOME_BITS) - 1;
+                evaluation.recordOutcome(messages.getLong(index) >>> OUTCOME_BITS, outcome);
+                scheduler.handleOutcome(outcome != PROVIDER);
+            }
         }
         messages.clear();
     }
 
-    /** Moves the paths that need questions to the start of the batch, and returns their number. */
-    private int readPaths(int count) {
-        int undecidedCount = 0;
+    private void loadLinks(int count) {
+        int sum = 0;
         for (int index = 0; index < count; index++) {
             evaluation.selectSlot(batch[index]);
-            if (readPath()) {
-                deliverResult();
-            } else if (scheduler.refuseEvaluation()) {
-                decideRefusal();
-                deliverResult();
-            } else {
-                batch[undecidedCount++] = batch[index];
-            }
+            PathSource source = evaluation.getOwner();
+            source.store.addLinks(evaluation.getPathId(), source.querier.cache(), links);
         }
-        return undecidedCount;
+        for (int index = 0; index < count; index++) {
+            evaluation.selectSlot(batch[index]);
+            sum += evaluation.getOwner().prefetchResultTarget(evaluation.getPathId());
+        }
+        prefetchSum += sum;
+        links.loadWords(log.getDirectory());
+        links.prefetchProvers(log.getDirectory());
     }
 
-    private void planPaths(int count) {
+    private void stepPaths(int count) {
         try (CacheLock lock = new CacheLock()) {
             for (int index = 0; index < count; index++) {
                 evaluation.selectSlot(batch[index]);
-                if (!scheduler.deferEvaluation() && planPath(lock)) {
+                if (stepPath(index, lock)) {
                     lock.close();
                     deliverResult();
                 }
             }
+        } finally {
+            links.clear();
         }
     }
 
-    /** Returns whether the evaluator has the path's result. */
-    private boolean readPath() {
+    /** Returns true when the evaluator has the result of the path at {@code index} of the batch, and false when it waits. */
+    private boolean stepPath(int index, CacheLock lock) {
         try {
+            PathSource source = evaluation.getOwner();
             evaluation.loadPath();
-            return evaluator.readPath(evaluation.getOwner());
+            if (evaluator.readPath(source, links, index)) {
+                return true;
+            }
+            if (scheduler.refuseEvaluation()) {
+                decideRefusal();
+                return true;
+            }
+            if (scheduler.deferEvaluation()) {
+                return false;
+            }
+            lock.lockCache(source.querier.cache());
+            // Another event loop may have written an answer since the first read, and no outcome would wake its waiter.
+            return (links.reloadIfOutdated(index, source.querier.cache(), log.getDirectory())
+                            && evaluator.readPath(source, links, index))
+                    || planPath(source, lock);
         } catch (RuntimeException | OutOfMemoryError e) {
             return decideFailure(e);
         }
     }
 
     /** Returns true when the evaluator has the path's result, and false when the path waits. */
-    private boolean planPath(CacheLock lock) {
-        PathSource source = evaluation.getOwner();
-        lock.lockCache(source.querier.cache());
-        // Another event loop may have written an answer since the first read, and no outcome would wake its waiter.
-        if (readPath()) {
-            return true;
-        }
-        try {
-            boolean isLate = evaluation.hasFlag(Evaluation.COMPLETE);
-            long ageMillis = log.getNowMillis() - evaluation.getArrivalMillis();
-            boolean mayAsk = isLate
-                    ? ageMillis < LATE_LIMIT_MILLIS || evaluation.hasFlag(Evaluation.MISSED)
-                    : ageMillis < TIME_LIMIT_MILLIS;
-            evaluation.setFlags(Evaluation.MISSED, false);
-            Reason missingCause = planner.fetchGap(mayAsk && !evaluation.hasFlag(Evaluation.CACHE_ONLY));
-            if (evaluation.awaitedCount > 0 || evaluation.isBlocked) {
-                if (!isLate) {
-                    scheduler.awaitOutcomes();
-                    return false;
-                }
-                missingCause = planner.fetchGap(false);
+    private boolean planPath(PathSource source, CacheLock lock) {
+        boolean isLate = evaluation.hasFlag(Evaluation.COMPLETE);
+        long ageMillis = log.getNowMillis() - evaluation.getArrivalMillis();
+        boolean mayAsk = isLate
+                ? ageMillis < LATE_LIMIT_MILLIS || evaluation.hasFlag(Evaluation.MISSED)
+                : ageMillis < TIME_LIMIT_MILLIS;
+        evaluation.setFlags(Evaluation.MISSED, false);
+        Reason missingCause = planner.fetchGap(mayAsk && !evaluation.hasFlag(Evaluation.CACHE_ONLY));
+        if (evaluation.awaitedCount > 0 || evaluation.isBlocked) {
+            if (!isLate) {
+                scheduler.awaitOutcomes();
+                return false;
             }
-            lock.close();
-            evaluator.decidePath(source, missingCause);
-            planner.reportRefusals();
-            return true;
-        } catch (RuntimeException | OutOfMemoryError e) {
-            return decideFailure(e);
+            missingCause = planner.fetchGap(false);
         }
+        lock.close();
+        evaluator.decidePath(source, missingCause);
+        planner.reportRefusals();
+        return true;
     }
 
     /** A refusal must cost far less than a verdict, so it does not find out why each answer is missing. */

@@ -94,10 +94,6 @@ public final class StepScheduler {
         return getFreeWindowSize() > 0 && !admission.hasBacklog(log.getNowMillis());
     }
 
-    int getReadyCount() {
-        return readySlots.size() - polledCount;
-    }
-
     void markReady() {
         if (!evaluation.hasFlag(Evaluation.READY)) {
             evaluation.setFlags(Evaluation.READY, true);

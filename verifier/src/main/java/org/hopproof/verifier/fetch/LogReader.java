@@ -35,6 +35,8 @@ public final class LogReader {
     private long wallMillis = Long.MIN_VALUE;
     private long nowMillis;
     private boolean isUsable;
+    private long refreshCount;
+    private int version;
 
     public LogReader(Supplier<LogView> viewSupplier, Clock clock) {
         this.viewSupplier = viewSupplier;
@@ -57,6 +59,7 @@ public final class LogReader {
      */
     @SuppressWarnings("ReferenceEquality")
     public void refresh() {
+        refreshCount++;
         LogView newest = viewSupplier.get();
         long newWallMillis = clock.getWallMillis();
         if (newest == view && newWallMillis == wallMillis) {
@@ -67,7 +70,9 @@ public final class LogReader {
         directory = newest.directory();
         wallMillis = newWallMillis;
         nowMillis = toMillis(clock.getMonotonicNanos());
+        boolean wasUsable = isUsable;
         isUsable = newest.isUsable(clock);
+        version += directory != previous.directory() || isUsable != wasUsable ? 1 : 0;
         if (directory != previous.directory()) {
             IntSet changedAsns = directory.findChangedAsns(previous.directory());
             changedAsns.forEach(asn -> recordSettingsChange(asn, previous.directory()));
@@ -127,6 +132,15 @@ public final class LogReader {
 
     public Directory getDirectory() {
         return directory;
+    }
+
+    public long getRefreshCount() {
+        return refreshCount;
+    }
+
+    /** Returns a number that changes with the directory and with {@link #isUsable}. */
+    public int getVersion() {
+        return version;
     }
 
     public boolean isUsable() {

@@ -1,5 +1,8 @@
 package org.hopproof.verifier.fetch;
 
+import it.unimi.dsi.fastutil.ints.IntArrays;
+import org.hopproof.verifier.cache.LinkBatch;
+import org.hopproof.core.crypto.Sha256;
 import org.hopproof.log.directory.Directory;
 import org.hopproof.verifier.cache.AnswerCache;
 import org.hopproof.verifier.cache.LinkEnd;
@@ -31,6 +34,9 @@ final class OpenQuestions extends SlotTable<Querier> {
     static final int KEY_HIGH = 10;
     static final int KEY_LOW = 12;
     static final int WAITER = 14;
+
+    private final int[] link = new int[2];
+    private int[] proverIndexes = {};
 
     OpenQuestions() {
         super(4);
@@ -66,5 +72,33 @@ final class OpenQuestions extends SlotTable<Querier> {
 
     boolean isCurrent(Directory directory) {
         return directory.getEpoch(getInt(PROVER_INDEX)) == getInt(EPOCH);
+    }
+
+    /** Adds the link of the selected question to {@code links}, as a path from the prover to the subject. */
+    void addLink(LinkBatch links) {
+        link[0] = getInt(PROVER);
+        link[1] = getInt(SUBJECT);
+        links.addPath(getOwner().cache(), link, 0, 1);
+    }
+
+    /** Prefetches the epochs and roots of the questions in the first {@code count} slots. The caller must keep the result. */
+    int prefetchRoots(int[] slots, int count, Directory directory) {
+        int[] indexes = IntArrays.grow(proverIndexes, count);
+        if (indexes != proverIndexes) {
+            proverIndexes = indexes;
+        }
+        for (int index = 0; index < count; index++) {
+            selectSlot(slots[index]);
+            indexes[index] = getInt(PROVER_INDEX);
+        }
+        int sum = 0;
+        for (int index = 0; index < count; index++) {
+            sum += directory.getEpoch(indexes[index]) + (directory.getRoot(indexes[index]) == null ? 0 : 1);
+        }
+        for (int index = 0; index < count; index++) {
+            byte[] root = directory.getRoot(indexes[index]);
+            sum += root.length < Sha256.LENGTH ? 0 : root[Sha256.LENGTH - 1];
+        }
+        return sum;
     }
 }

@@ -1,5 +1,6 @@
 package org.hopproof.verifier.fetch;
 
+import org.hopproof.verifier.cache.LinkBatch;
 import io.netty.channel.EventLoop;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
@@ -39,6 +40,7 @@ final class OutcomeBatch implements AnswerListener, SealedAnswerSource.Listener 
     private final QuestionDispatcher dispatcher;
     private final SealedAnswerCipher cipher = new SealedAnswerCipher();
     private final byte[] key = new byte[SealedAnswerCipher.KEY_LENGTH];
+    private final LinkBatch links = new LinkBatch();
     private final OpeningBatch openings = new OpeningBatch();
     private final byte[] answers = new byte[OpeningBatch.CAPACITY * ANSWER_LENGTH];
     private final int[] tags = new int[OpeningBatch.CAPACITY];
@@ -47,6 +49,9 @@ final class OutcomeBatch implements AnswerListener, SealedAnswerSource.Listener 
     private final IntArrayList failedTags = new IntArrayList();
     private final List<Reason> failureReasons = new ArrayList<>();
     private int size;
+
+    @SuppressWarnings("UnusedVariable")
+    private int prefetchSum;
 
     OutcomeBatch(
             EventLoop eventLoop,
@@ -65,15 +70,12 @@ final class OutcomeBatch implements AnswerListener, SealedAnswerSource.Listener 
 
     @Override
     public void onSealedAnswer(int tag, byte[] bytes, int offset, int length) {
-        questions.selectSlot(tag);
-        if (length != SealedAnswerCipher.getSealedLength(questions.getInt(OpenQuestions.LEAF_COUNT))) {
+        if (length <= PeerClaims.KEY_LENGTH || length > MAX_OPENING_LENGTH + PeerClaims.KEY_LENGTH) {
             addOutcome(tag, MALFORMED);
-            return;
+        } else {
+            System.arraycopy(bytes, offset, answers, getOpeningOffset(size), length);
+            addOutcome(tag, length - PeerClaims.KEY_LENGTH);
         }
-        Sha256.LONG.set(key, 0, questions.getLong(OpenQuestions.KEY_HIGH));
-        Sha256.LONG.set(key, Long.BYTES, questions.getLong(OpenQuestions.KEY_LOW));
-        cipher.applyKeyStream(key, 0, bytes, offset, length, answers, getOpeningOffset(size));
-        addOutcome(tag, length - PeerClaims.KEY_LENGTH);
     }
 
     @Override
@@ -155,6 +157,8 @@ final class OutcomeBatch implements AnswerListener, SealedAnswerSource.Listener 
         size = 0;
         log.refresh();
         Directory directory = log.getDirectory();
+        prefetchQuestions(count, directory);
+        decryptAnswers(count);
         long validMask = checkOpenings(count, directory);
         try (CacheLock lock = new CacheLock()) {
             for (int index = 0; index < count; index++) {
@@ -164,6 +168,40 @@ final class OutcomeBatch implements AnswerListener, SealedAnswerSource.Listener 
             }
         }
         waiters.runStages();
+    }
+
+    /** Each loop is one level of dependent loads, so that their cache misses overlap. See {@link LinkBatch}. */
+    private void prefetchQuestions(int count, Directory directory) {
+        int sum = 0;
+        for (int index = 0; index < count; index++) {
+            questions.selectSlot(tags[index]);
+            sum += questions.prefetchSlot();
+        }
+        prefetchSum += sum + questions.prefetchRoots(tags, count, directory);
+        for (int index = 0; index < count; index++) {
+            questions.selectSlot(tags[index]);
+            questions.addLink(links);
+        }
+        links.prefetchSenders();
+        links.clear();
+    }
+
+    private void decryptAnswers(int count) {
+        for (int index = 0; index < count; index++) {
+            questions.selectSlot(tags[index]);
+            if (openingLengths[index] <= MALFORMED || !questions.isLookup()) {
+                continue;
+            }
+            int length = openingLengths[index] + PeerClaims.KEY_LENGTH;
+            if (length == SealedAnswerCipher.getSealedLength(questions.getInt(OpenQuestions.LEAF_COUNT))) {
+                Sha256.LONG.set(key, 0, questions.getLong(OpenQuestions.KEY_HIGH));
+                Sha256.LONG.set(key, Long.BYTES, questions.getLong(OpenQuestions.KEY_LOW));
+                int offset = getOpeningOffset(index);
+                cipher.applyKeyStream(key, 0, answers, offset, length, answers, offset);
+            } else {
+                openingLengths[index] = MALFORMED;
+            }
+        }
     }
 
     /** Returns a bit for each answer that matches the root of its prover's current epoch. */

@@ -37,6 +37,9 @@ public final class QuestionDispatcher {
     private final SealedAnswerCipher cipher = new SealedAnswerCipher();
     private final byte[] idAndKey = new byte[SealedAnswerCipher.ID_LENGTH + SealedAnswerCipher.KEY_LENGTH];
 
+    @SuppressWarnings("UnusedVariable")
+    private int prefetchSum;
+
     public QuestionDispatcher(LogReader log, AnswerSources sources, Waiters waiters) {
         this.log = log;
         writer = new OutcomeWriter(log, questions, counters, waiters, this::repeatWithoutTokens);
@@ -96,6 +99,7 @@ public final class QuestionDispatcher {
     public void sendLookups() {
         Directory directory = log.getDirectory();
         int count = unsentLookups.size();
+        prefetchSum += questions.prefetchRoots(unsentLookups.elements(), count, directory);
         for (int index = 0; index < count; index++) {
             questions.selectSlot(unsentLookups.getInt(index));
             if (sendLookup(directory)) {

@@ -32,6 +32,11 @@ public abstract class SlotTable<T> {
         offset = newSlot << strideShift;
     }
 
+    /** Loads the selected record into the core's cache. The caller must keep the result. */
+    public final int prefetchSlot() {
+        return fields[offset] + fields[offset + (1 << strideShift) - 1];
+    }
+
     public final int getSlot() {
         return slot;
     }

@@ -11,8 +11,19 @@ import org.hopproof.core.path.Update;
  * every candidate for a first half is kept, and once only, however often the path repeats its network. Not thread-safe.
  */
 public final class PathEncoder {
+    private static final int POSITION_HASH_BITS = 8;
+    private static final int FOUND_TOKEN = 1;
+    private static final int FOUND_AMBIGUOUS = 2;
+
     /** The header is zero, but for the shape. */
-    int[] record = new int[PathStore.getHalfOffset(NormalizedPath.MAX_LENGTH, 0, 2)];
+    int[] record = new int[
+            PathStore.getTokensOffset(NormalizedPath.MAX_LENGTH) + SharedTokens.HOP_SIZE * NormalizedPath.MAX_LENGTH];
+
+    /** By a hash of an ASN, the last position of the path with that hash, plus 1. All zero between calls. */
+    private final int[] lastPositions = new int[1 << POSITION_HASH_BITS];
+
+    /** By position, the previous one with the same hash, plus 1. */
+    private final int[] previousPositions = new int[NormalizedPath.MAX_LENGTH];
 
     private int size;
 
@@ -36,27 +47,48 @@ public final class PathEncoder {
     /** Encodes {@code path} with the tokens of {@code update}, from which it was loaded. */
     public void encodePath(NormalizedPath path, Update update) {
         int length = path.length;
-        System.arraycopy(path.asns, 0, record, PathStore.ASNS, length);
-        Arrays.fill(record, PathStore.ASNS + length, PathStore.getHalfOffset(length, 0, 2), 0);
-        int[] communities = update.communities;
-        int halfCount = 0;
-        boolean isAmbiguous = false;
-        for (int offset = 0; offset < 3 * update.communityCount; offset += 3) {
-            int kind = getKind(communities, offset);
-            long token = LinkTokens.getToken(communities[offset + 1], communities[offset + 2]);
-            if (kind >>> 2 == 0 && token != 0) {
-                halfCount = Math.max(halfCount, (kind >> 1) + 1);
-                isAmbiguous |= assignToken(path, communities[offset], kind, token);
-            }
+        int[] asns = path.asns;
+        int tokensOffset = PathStore.getTokensOffset(length);
+        size = tokensOffset + SharedTokens.HOP_SIZE * (length - 1);
+        Arrays.fill(record, PathStore.ASNS + length, size, 0);
+        for (int position = 0; position < length; position++) {
+            record[PathStore.ASNS + position] = asns[position];
+            previousPositions[position] = lastPositions[hashAsn(asns[position])];
+            lastPositions[hashAsn(asns[position])] = position + 1;
         }
-        size = PathStore.getHalfOffset(length, 0, halfCount);
-        int listedCount = isAmbiguous ? appendFirstHalves(update) : 0;
-        resizeRecord(PathStore.roundSize(size));
-        record[PathStore.SHAPE] =
-                listedCount << 16 | halfCount << 12 | path.getRole().ordinal() << 8 | length;
+        int found = assignTokens(path, update, tokensOffset);
+        for (int position = 0; position < length; position++) {
+            lastPositions[hashAsn(asns[position])] = 0;
+        }
+        int listedCount = (found & FOUND_AMBIGUOUS) != 0 ? appendFirstHalves(update) : 0;
+        int hopSize = found == 0 ? 0 : SharedTokens.HOP_SIZE;
+        setShape(listedCount << 16 | hopSize << 12 | path.getRole().ordinal() << 8 | length);
     }
 
-    int[] resizeRecord(int newSize) {
+    /** Returns the size that the record would have after {@link #shareTokens}. */
+    public int getSharedSize() {
+        return PathStore.roundSize(PathStore.getUsedSize(getSharedShape()));
+    }
+
+    /** Moves the tokens to {@code sharedTokens}, unless there are none or one is ambiguous. The record must then be stored. */
+    public void shareTokens(SharedTokens sharedTokens) {
+        int shape = getSharedShape();
+        if (shape != record[PathStore.SHAPE]) {
+            sharedTokens.acquireHops(record, PathStore.getTokensOffset(shape & 0xFF), (shape & 0xFF) - 1);
+            setShape(shape);
+        }
+    }
+
+    private int getSharedShape() {
+        int shape = record[PathStore.SHAPE];
+        return shape >>> 12 == SharedTokens.HOP_SIZE ? (shape & 0xFFF) | PathStore.SHARED_HOP_SIZE << 12 : shape;
+    }
+
+    private void setShape(int shape) {
+        resizeRecord(PathStore.roundSize(PathStore.getUsedSize(shape)))[PathStore.SHAPE] = shape;
+    }
+
+    private int[] resizeRecord(int newSize) {
         if (newSize > record.length) {
             record = Arrays.copyOf(record, 2 * newSize);
         }
@@ -69,26 +101,34 @@ public final class PathEncoder {
         return LinkTokens.getMarker(communities[offset + 1]) - LinkTokens.IMPORT_MARKER;
     }
 
-    /** Gives {@code token} to each end of {@code network} on the side of {@code kind}. Returns whether one had another. */
-    private boolean assignToken(NormalizedPath path, int network, int kind, long token) {
+    private static int hashAsn(int asn) {
+        return asn * 0x9E3779B9 >>> Integer.SIZE - POSITION_HASH_BITS;
+    }
+
+    /** Gives each token to each end of its network on its side, and returns the flags of what it has found. */
+    private int assignTokens(NormalizedPath path, Update update, int tokensOffset) {
+        int[] communities = update.communities;
+        int[] target = record;
         int[] asns = path.asns;
-        int side = ~kind & 1;
-        boolean isAmbiguous = false;
-        for (int firstHop = 0; firstHop < path.getHopCount(); firstHop += Long.SIZE) {
-            // Without a branch on each ASN, which would be mispredicted for every community.
-            long matches = 0;
-            for (int hop = Math.min(path.getHopCount(), firstHop + Long.SIZE) - 1; hop >= firstHop; hop--) {
-                matches = matches << 1 | (Integer.toUnsignedLong(asns[hop + side] ^ network) - 1) >>> 63;
-            }
-            for (; matches != 0; matches &= matches - 1) {
-                int endIndex = 2 * (firstHop + Long.numberOfTrailingZeros(matches)) + side;
-                int offset = PathStore.getHalfOffset(path.length, endIndex, kind >> 1);
-                long found = PathStore.readLong(record, offset);
-                isAmbiguous = found != 0 && found != token;
-                PathStore.writeLong(record, offset, isAmbiguous ? PathStore.AMBIGUOUS : token);
+        int endCount = 2 * path.getHopCount();
+        int found = 0;
+        for (int offset = 0, endOffset = 3 * update.communityCount; offset < endOffset; offset += 3) {
+            int network = communities[offset];
+            int kind = getKind(communities, offset);
+            long token = LinkTokens.getToken(communities[offset + 1], communities[offset + 2]);
+            int next = kind >>> 2 == 0 && token != 0 ? lastPositions[hashAsn(network)] : 0;
+            for (; next != 0; next = previousPositions[next - 1]) {
+                int endIndex = 2 * (next - 1) - (~kind & 1);
+                if (asns[next - 1] == network && endIndex >= 0 && endIndex < endCount) {
+                    int halfOffset = tokensOffset + PathStore.getHalfOffset(endIndex, kind >> 1);
+                    long other = PathStore.readLong(target, halfOffset);
+                    boolean isAmbiguous = other != 0 && other != token;
+                    PathStore.writeLong(target, halfOffset, isAmbiguous ? PathStore.AMBIGUOUS : token);
+                    found |= isAmbiguous ? FOUND_AMBIGUOUS : FOUND_TOKEN;
+                }
             }
         }
-        return isAmbiguous;
+        return found;
     }
 
     private int appendFirstHalves(Update update) {

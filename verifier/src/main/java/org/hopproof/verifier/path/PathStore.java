@@ -1,5 +1,10 @@
 package org.hopproof.verifier.path;
 
+import org.hopproof.core.verdict.Result;
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
+import org.hopproof.verifier.cache.AnswerCache;
+import org.hopproof.verifier.cache.LinkBatch;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
 import org.hopproof.core.path.LinkTokens;
@@ -11,8 +16,9 @@ import org.hopproof.core.path.Update;
  * Paths with their link tokens, as variable-length records in pages, so that growth copies nothing. A path's id is the
  * sum of the sizes of the records before it. An {@code endIndex} is as in {@link NormalizedPath}. Not thread-safe.
  *
- * <p>A record is the header, the ASNs, 4 flag bits for each end, the first half of each end's token, the second halves,
- * and the communities of the first halves. The last three parts are absent when no end needs them.
+ * <p>A record is the header, the ASNs, a citation word for each ASN, and the tokens. These are absent, or an id of {@link
+ * SharedTokens} for each hop, or the four token halves of each hop followed, if one is ambiguous, by the communities of the
+ * first halves.
  */
 public class PathStore {
     /** The id of the first record. */
@@ -22,19 +28,27 @@ public class PathStore {
     public static final long AMBIGUOUS = -1;
 
     /** The ints at the start of the header that belong to a subclass. */
-    protected static final int OWN_FIELD_COUNT = 7;
+    protected static final int OWN_FIELD_COUNT = 4;
 
     static final int KEY = OWN_FIELD_COUNT;
     static final int EVALUATION = KEY + 2;
 
-    /** Listed communities (16 bits), halves of each token (4), role (4), length (8). */
+    /** Listed communities (16 bits), ints for the tokens of each hop (4), role (4), length (8). */
     static final int SHAPE = EVALUATION + 1;
 
     static final int ASNS = SHAPE + 1;
+    static final int SHARED_HOP_SIZE = 1;
 
     /** Above the size of a path of 13 ASNs with all of its tokens. */
-    private static final int MAX_USUAL_SIZE = 128;
+    private static final int MAX_USUAL_SIZE = 132;
 
+    // A citation word has the network's epoch (16 bits), the code of the hop that it sends (8), and 4 flags for each end
+    // of that hop.
+    private static final int EPOCH_SHIFT = 16;
+    private static final int HOP_CODE_SHIFT = 8;
+    private static final int END_FLAGS_MASK = 0xFF;
+
+    private static final int INTS_PER_LINE = 16;
     private static final int PAGE_SHIFT = 11;
 
     /** With room for a usual record that starts at the last id of the page. */
@@ -48,6 +62,16 @@ public class PathStore {
 
     private long capacity;
     private int endId = FIRST_ID;
+    private final @Nullable SharedTokens sharedTokens;
+
+    /** Creates a store whose paths have their own tokens. */
+    public PathStore() {
+        this(null);
+    }
+
+    protected PathStore(@Nullable SharedTokens sharedTokens) {
+        this.sharedTokens = sharedTokens;
+    }
 
     /** Appends the record that {@code encoder} holds, and returns its id. */
     public final int appendPath(PathEncoder encoder, long key) {
@@ -91,12 +115,8 @@ public class PathStore {
         writeLong(getPage(id), getOffset(id) + KEY, key);
     }
 
-    /** Returns whether {@link #appendPath} would allocate nothing. */
-    public final boolean hasCapacity(PathEncoder encoder) {
-        return hasCapacity(encoder.getSize());
-    }
-
-    private boolean hasCapacity(int size) {
+    /** Returns whether {@link #appendPath} would allocate nothing for a record of {@code size}. */
+    protected final boolean hasCapacity(int size) {
         return endId >> PAGE_SHIFT < pages.length && getOffset(endId) + size <= getPage(endId).length;
     }
 
@@ -107,6 +127,12 @@ public class PathStore {
             pages = new int[][] {NO_RECORDS};
             capacity = 0;
         }
+    }
+
+    /** Loads the header and the first ASNs of a record into the core's cache. The caller must keep the result. */
+    public final int prefetchPath(int id) {
+        int[] page = getPage(id);
+        return page[getOffset(id)] + page[Math.min(getOffset(id) + INTS_PER_LINE, page.length - 1)];
     }
 
     public final long getKey(int id) {
@@ -123,23 +149,35 @@ public class PathStore {
     }
 
     public final void loadPath(int id, NormalizedPath path) {
-        path.resize(getLength(id));
-        path.setRole(getRole(id));
-        System.arraycopy(getPage(id), getOffset(id) + ASNS, path.asns, 0, path.length);
+        int[] page = getPage(id);
+        int shape = page[getOffset(id) + SHAPE];
+        path.setRole(ROLES[shape >> 8 & 15]);
+        path.copyAsns(page, getOffset(id) + ASNS, shape & 0xFF);
     }
 
-    /** Makes {@code encoder} hold the path with its tokens, and with none of its state. */
-    public final void copyPath(int id, PathEncoder encoder) {
-        int[] record = encoder.resizeRecord(getNextId(id) - id);
-        System.arraycopy(getPage(id), getOffset(id) + SHAPE, record, SHAPE, encoder.getSize() - SHAPE);
-        Arrays.fill(record, ASNS + getLength(id), getTokensOffset(getLength(id)), 0);
+    public final void addLinks(int id, AnswerCache cache, LinkBatch links) {
+        links.addPath(cache, getPage(id), getOffset(id) + ASNS, getLength(id) - 1);
     }
 
     /** Returns whether the record has the role and the ASNs of {@code path}. */
     public final boolean matchesPath(int id, NormalizedPath path) {
-        int start = getOffset(id) + ASNS;
-        return getRole(id) == path.getRole()
-                && Arrays.equals(getPage(id), start, start + getLength(id), path.asns, 0, path.length);
+        int[] page = getPage(id);
+        if ((page[getOffset(id) + SHAPE] & 0xFFF) != (path.getRole().ordinal() << 8 | path.length)) {
+            return false;
+        }
+        int difference = 0;
+        for (int position = 0; position < path.length; position++) {
+            difference |= page[getOffset(id) + ASNS + position] ^ path.asns[position];
+        }
+        return difference == 0;
+    }
+
+    /** Gives up the references of a record to shared tokens. It must not be read afterwards. */
+    protected final void releaseTokens(int id) {
+        int shape = readField(id, SHAPE);
+        for (int hop = 0; getHopSize(shape) == SHARED_HOP_SIZE && hop < (shape & 0xFF) - 1; hop++) {
+            Objects.requireNonNull(sharedTokens).releaseHop(readField(id, getTokensOffset(shape & 0xFF) + hop));
+        }
     }
 
     public final Role getRole(int id) {
@@ -158,9 +196,13 @@ public class PathStore {
     public final long getTokenHalf(int id, int endIndex, int half) {
         int[] page = getPage(id);
         int shape = page[getOffset(id) + SHAPE];
-        return half < (shape >> 12 & 15)
-                ? readLong(page, getOffset(id) + getHalfOffset(shape & 0xFF, endIndex, half))
-                : 0;
+        int hopSize = getHopSize(shape);
+        int hopOffset = getOffset(id) + getTokensOffset(shape & 0xFF) + hopSize * (endIndex >> 1);
+        int halfOffset = getHalfOffset(endIndex & 1, half);
+        if (hopSize == SharedTokens.HOP_SIZE) {
+            return readLong(page, hopOffset + halfOffset);
+        }
+        return hopSize == 0 ? 0 : Objects.requireNonNull(sharedTokens).getHalf(page[hopOffset], halfOffset);
     }
 
     /** Adds every candidate for the first half of an end's token to {@code candidates}. */
@@ -201,19 +243,61 @@ public class PathStore {
     }
 
     public final int getEndFlags(int id, int endIndex) {
-        return readField(id, ASNS + getLength(id) + (endIndex >> 3)) >> (4 * endIndex) & 15;
+        return readField(id, ASNS + getLength(id) + (endIndex >> 1)) >> (4 * (endIndex & 1)) & 15;
     }
 
     public final void setEndFlags(int id, int endIndex, int flags) {
-        int field = ASNS + getLength(id) + (endIndex >> 3);
-        writeField(id, field, (readField(id, field) & ~(15 << (4 * endIndex))) | flags << (4 * endIndex));
+        int[] page = getPage(id);
+        int offset = getOffset(id) + ASNS + getLength(id) + (endIndex >> 1);
+        int shift = 4 * (endIndex & 1);
+        page[offset] = (page[offset] & ~(15 << shift)) | flags << shift;
     }
 
     /** Clears the flags of every end, except {@code flags}. */
     public final void retainEndFlags(int id, int flags) {
+        int[] page = getPage(id);
         int length = getLength(id);
-        for (int field = ASNS + length; field < getTokensOffset(length); field++) {
-            writeField(id, field, readField(id, field) & flags * 0x1111_1111);
+        for (int offset = getOffset(id) + ASNS + length, end = offset + length; offset < end; offset++) {
+            page[offset] &= ~END_FLAGS_MASK | flags * 0x11;
+        }
+    }
+
+    /**
+     * Stores the hops of the path's {@code result}, without the verifier's own epoch. Returns false if an epoch is too
+     * large, and {@link #loadCitations} must then not be called.
+     */
+    public final boolean storeCitations(int id, Result result) {
+        int[] page = getPage(id);
+        int length = getLength(id);
+        int offset = getOffset(id) + ASNS + length;
+        int epochBits = 0;
+        int receiverEpoch = 0;
+        for (int hop = 0; hop < length; hop++) {
+            int code = hop < result.hopCount ? result.hopCodes[hop] : 0;
+            // Both answers of a network are of its current epoch.
+            int epoch = (code & 3) == 0 ? receiverEpoch : result.getSenderEpoch(hop);
+            receiverEpoch = (code & 12) == 0 ? 0 : result.getReceiverEpoch(hop);
+            epochBits |= epoch;
+            page[offset + hop] = epoch << EPOCH_SHIFT | code << HOP_CODE_SHIFT | (page[offset + hop] & END_FLAGS_MASK);
+        }
+        return epochBits >>> EPOCH_SHIFT == 0;
+    }
+
+    /** Resets {@code result} to the hops of {@link #storeCitations}. It sets no verdict. */
+    public final void loadCitations(int id, int ownAsn, int ownEpoch, Result result) {
+        int[] page = getPage(id);
+        int length = getLength(id);
+        int offset = getOffset(id) + ASNS;
+        int hopCount = getRole(id) == Role.OBSERVER ? length - 1 : length;
+        result.reset(hopCount);
+        result.asns[0] = page[offset];
+        for (int hop = 0; hop < hopCount; hop++) {
+            int word = page[offset + length + hop];
+            boolean isOwnHop = hop == length - 1;
+            result.hopCodes[hop] = (byte) (word >> HOP_CODE_SHIFT);
+            result.asns[hop + 1] = isOwnHop ? ownAsn : page[offset + hop + 1];
+            result.epochs[2 * hop] = word >>> EPOCH_SHIFT;
+            result.epochs[2 * hop + 1] = isOwnHop ? ownEpoch : page[offset + length + hop + 1] >>> EPOCH_SHIFT;
         }
     }
 
@@ -246,16 +330,21 @@ public class PathStore {
         return usedSize <= MAX_USUAL_SIZE ? usedSize : Integer.highestOneBit(usedSize - 1) << 1;
     }
 
-    private static int getUsedSize(int shape) {
-        return getHalfOffset(shape & 0xFF, 0, shape >> 12 & 15) + 3 * (shape >>> 16);
+    static int getUsedSize(int shape) {
+        return getTokensOffset(shape & 0xFF) + getHopSize(shape) * ((shape & 0xFF) - 1) + 3 * (shape >>> 16);
+    }
+
+    static int getHopSize(int shape) {
+        return shape >> 12 & 15;
     }
 
     static int getTokensOffset(int length) {
-        return ASNS + length + ((length + 2) >> 2);
+        return ASNS + 2 * length;
     }
 
-    static int getHalfOffset(int length, int endIndex, int half) {
-        return getTokensOffset(length) + 4 * (length - 1) * half + 2 * endIndex;
+    /** Returns the position of a half among a path's own tokens. */
+    static int getHalfOffset(int endIndex, int half) {
+        return 4 * endIndex + 2 * half;
     }
 
     static long readLong(int[] values, int offset) {

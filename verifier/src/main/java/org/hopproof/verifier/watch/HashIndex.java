@@ -20,13 +20,23 @@ final class HashIndex {
         return size;
     }
 
-    /** Returns the memory of the slots at their lowest load. */
     long getByteCount() {
-        return 26L * size;
+        return Long.BYTES * (long) slots.getCapacity();
     }
 
     int findId(long key) {
         return slots.getIndex(findPosition(key, hashKey(key)));
+    }
+
+    /** Loads the first slots of {@code key} into the core's cache. The caller must keep the result. */
+    int prefetchKey(long key) {
+        return slots.prefetchSlot(hashKey(key));
+    }
+
+    /** Like {@link #findId}, but reads no record, and so rarely returns the id of another key. */
+    int findLikelyId(long key) {
+        int hash = hashKey(key);
+        return slots.getIndex(slots.findPosition(hash, hash));
     }
 
     /** Returns the id that {@code id} has replaced, or {@link #NO_ID}. */

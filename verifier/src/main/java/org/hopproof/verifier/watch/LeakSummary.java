@@ -5,10 +5,8 @@ import org.hopproof.core.path.Role;
 import org.hopproof.core.verdict.Result;
 import org.hopproof.core.verdict.VerdictRules;
 
-/** Reduces a result with a proven leak to the words that a watched path keeps of it. */
-final class LeakSummary {
-    private LeakSummary() {}
-
+/** What a watched path keeps of a result with a proven leak. */
+record LeakSummary(int citationHash, int leakHopHash, int citedEnds) {
     /** Hashes all that a report of the leak shows of its hops: their types, answers, public records and epochs. */
     static int hashCitations(Result result) {
         long hash = 0;

@@ -1,5 +1,6 @@
 package org.hopproof.verifier.watch;
 
+import org.hopproof.core.path.NormalizedPath;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.hopproof.core.path.Update;
@@ -30,6 +31,7 @@ public final class PolicyPreview extends PathSource {
     private final ChangeListener listener;
     private final CompletableFuture<Long> future = new CompletableFuture<>();
     private final Update update = new Update();
+    private final NormalizedPath path = new NormalizedPath();
     private int cursor = WatchedPaths.FIRST_ID;
     private int openPathCount;
     private int storedPathCount;
@@ -69,7 +71,10 @@ public final class PolicyPreview extends PathSource {
             if (!paths.hasFlag(pathId, WatchedPaths.FREE)
                     && (current == null
                             || current.getPolicy().getRelation(neighbor) != proposed.getRelation(neighbor))) {
-                paths.copyPath(pathId, watcher.encoder);
+                update.clear();
+                paths.attachTokens(pathId, update);
+                paths.loadPath(pathId, path);
+                watcher.encoder.encodePath(path, update);
                 openPathCount++;
                 storedPathCount++;
                 watcher.pipeline.submitPath(
@@ -106,6 +111,7 @@ public final class PolicyPreview extends PathSource {
                 route = table.routes.getNext(route)) {
             int code = table.routes.getResultCode(route);
             if (code != ResultCodes.AWAITING && ResultCodes.getVerdict(code) != result.verdict) {
+                update.clear();
                 table.routes.loadPrefix(route, update);
                 evaluation.path.storeUpdate(update);
                 listener.onChange(update, ResultCodes.getVerdict(code), result.verdict);

@@ -8,6 +8,10 @@ import static org.hopproof.verifier.watch.WatchedPaths.NO_ROUTE;
 import static org.hopproof.verifier.watch.WatchedPaths.REPORT_DUE;
 import static org.hopproof.verifier.watch.WatchedPaths.RETRY;
 
+import java.util.concurrent.TimeUnit;
+import org.hopproof.verifier.cache.LinkBatch;
+import org.hopproof.verifier.path.QueuedUpdate;
+import org.hopproof.verifier.path.SharedTokens;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import it.unimi.dsi.fastutil.longs.LongSets;
@@ -22,7 +26,6 @@ import org.hopproof.verifier.evaluation.Evaluation;
 import org.hopproof.verifier.evaluation.OwnPolicy;
 import org.hopproof.verifier.evaluation.PathSource;
 import org.hopproof.verifier.fetch.Querier;
-import org.hopproof.verifier.path.PathEncoder;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -65,6 +68,11 @@ public final class RouteTable extends PathSource {
         LEAK_HOPS
     }
 
+    /** The levels of dependent loads in {@link #prefetchRoutes}. */
+    public static final int PREFETCH_LEVEL_COUNT = 3;
+
+    private static final int RELEASED_PATHS_PER_SLICE = 4_096;
+
     /** Sixteen full tables. */
     private static final int MAX_ROUTE_COUNT = 16_000_000;
 
@@ -96,8 +104,9 @@ public final class RouteTable extends PathSource {
             Querier querier,
             WatchScheduler watcher,
             Listener listener,
-            @Nullable PrefixSource prefixSource) {
-        super(ownPolicy, querier, new WatchedPaths(), new Backlog());
+            @Nullable PrefixSource prefixSource,
+            SharedTokens sharedTokens) {
+        super(ownPolicy, querier, new WatchedPaths(sharedTokens), new Backlog());
         paths = (WatchedPaths) store;
         routes = new WatchedRoutes(paths, prefixSource);
         this.watcher = watcher;
@@ -106,23 +115,79 @@ public final class RouteTable extends PathSource {
         watcher.addTable(this);
     }
 
-    public void announceRoute(long routeId, Update update, long arrivalMillis) {
-        NormalizedPath path = watcher.pipeline.getScratchPath();
-        String error = path.loadUpdate(update, querier.asn());
-        int pathId = error == null ? internPath(routeId, path, update) : WatchedPaths.NO_PATH;
+    /** Returns whether one of the next updates of a batch could be refused at a limit of this table. */
+    public boolean isNearlyFull() {
+        return routes.getSize() >= MAX_ROUTE_COUNT - LinkBatch.CAPACITY || paths.isFull();
+    }
+
+    /**
+     * Loads what a range of announcements or withdrawals will read and write into the core's cache. Each {@code level}
+     * needs the loads of the one before. The caller must keep the result.
+     */
+    public int prefetchRoutes(int level, boolean isAnnouncement, QueuedUpdate[] updates, int start, int end) {
+        int sum = 0;
+        for (int index = start; index < end; index++) {
+            QueuedUpdate update = updates[index];
+            if (level == 0) {
+                sum += routes.prefetchId(update.id) + (isAnnouncement ? paths.prefetchKey(update.key) : 0);
+            } else if (level == 1) {
+                update.likelyPathId = isAnnouncement ? paths.findLikelyPath(update.key) : WatchedPaths.NO_PATH;
+                sum += update.likelyPathId == WatchedPaths.NO_PATH ? 0 : paths.prefetchPath(update.likelyPathId);
+                sum += routes.prefetchNeighbors(update.id);
+            } else if (update.likelyPathId != WatchedPaths.NO_PATH) {
+                sum += prefetchResultTarget(update.likelyPathId);
+            }
+        }
+        return sum;
+    }
+
+    /** After the last update of the batch, {@link #deliverStoredResult} and a run of the pipeline must follow. */
+    public void announceRoute(QueuedUpdate update) {
+        update.routeWithResult = NO_ROUTE;
+        int pathId = internPath(update);
         if (pathId == WatchedPaths.NO_PATH) {
-            withdrawRoute(routeId);
-            listener.onRouteResult(
-                    routeId, error != null ? reportMalformedRoute(routeId, update, error) : TABLE_FULL, true);
+            withdrawRoute(update.id);
+            listener.onRouteResult(update.id, TABLE_FULL, true);
             return;
         }
         int oldSize = routes.getSize();
-        endLeak(routeId, routes.putRoute(routeId, pathId, update));
+        endLeak(update.id, routes.putRoute(update.id, pathId, update.attributes));
         watcher.watchedRouteCount += routes.getSize() - oldSize;
         reportMemory();
-        if (!paths.hasFlag(pathId, EVALUATING)) {
-            submitPath(pathId, arrivalMillis, Evaluation.FOREGROUND);
+        readView(watcher.log);
+        if (paths.hasReusableResult(pathId, getViewVersion())) {
+            update.routeWithResult = paths.getFirstRoute(pathId);
+        } else if (!paths.hasFlag(pathId, EVALUATING)) {
+            submitPath(pathId, update.arrivalMillis, Evaluation.FOREGROUND);
         }
+    }
+
+    /** Gives the route of {@code update} the stored result of its path, unless a later update has replaced it. */
+    public void deliverStoredResult(QueuedUpdate update) {
+        int route = update.routeWithResult;
+        int pathId = route == NO_ROUTE ? WatchedPaths.NO_PATH : routes.getPathId(route);
+        if (pathId == WatchedPaths.NO_PATH
+                || routes.getResultCode(route) != ResultCodes.AWAITING
+                || paths.hasFlag(pathId, EVALUATING)) {
+            return;
+        }
+        OwnPolicy.Snapshot own = readView(watcher.log);
+        int resultCode = paths.getResultCode(pathId);
+        boolean isLeak = ResultCodes.isLeakProven(resultCode);
+        Result result = isLeak ? watcher.storedLeak : watcher.storedValid;
+        paths.loadCitations(pathId, querier.asn(), own == null ? 0 : own.getEpoch(), result);
+        result.leakProven = isLeak;
+        routes.setResultCode(route, resultCode);
+        if (isLeak) {
+            paths.loadPath(pathId, update.path);
+            startLeak(route, update.path, result, true);
+        }
+        listener.onRouteResult(routes.getRouteId(route), result, true);
+    }
+
+    /** Follows the withdrawal of {@code routeId}. */
+    public void refuseMalformedRoute(long routeId, Update update, String error) {
+        listener.onRouteResult(routeId, reportMalformedRoute(routeId, update, error), true);
     }
 
     public void withdrawRoute(long routeId) {
@@ -167,6 +232,15 @@ public final class RouteTable extends PathSource {
         watcher.routeMemory.addUsage(-reportedBytes);
         if (leakCount > 0) {
             listener.onTableClose(leakCount);
+        }
+        releasePaths(WatchedPaths.FIRST_ID);
+    }
+
+    /** Works in slices, since a full table takes about 10 ms. */
+    private void releasePaths(int firstId) {
+        int nextId = paths.releasePaths(firstId, RELEASED_PATHS_PER_SLICE);
+        if (nextId < paths.getEndId() && !watcher.eventLoop.isShutdown()) {
+            watcher.eventLoop.schedule(() -> releasePaths(nextId), 1, TimeUnit.MILLISECONDS);
         }
     }
 
@@ -239,17 +313,25 @@ public final class RouteTable extends PathSource {
         boolean isSameCode = resultCode == paths.getResultCode(pathId) && !isMixed;
         paths.setResult(pathId, resultCode, findPeeringHop(result, evaluation.path.getHopCount()));
         paths.setFlags(pathId, DECIDED, result.verdict == Verdict.VALID || result.leakProven);
+        if (result.verdict.isDecided() && !result.hasAspaAnswers) {
+            paths.keepCitations(pathId, result, getViewVersion());
+        }
         if (!result.leakProven) {
             return isSameCode ? Change.NONE : Change.DETAILS;
         }
         int citationHash = LeakSummary.hashCitations(result);
-        if (isSameCode && citationHash == paths.getCitationHash(pathId)) {
+        if (isSameCode && citationHash == paths.getLeak(pathId).citationHash()) {
             return isReportDue ? Change.REQUESTED_REPORTS : Change.NONE;
         }
         int leakHopHash = LeakSummary.hashLeakHops(result, evaluation.path.getRole());
-        boolean hasSameLeakHops = leakHopHash == paths.getLeakHopHash(pathId) && !isMixed;
-        paths.setLeak(pathId, citationHash, leakHopHash, LeakSummary.findCitedEnds(result));
+        boolean hasSameLeakHops = leakHopHash == paths.getLeak(pathId).leakHopHash() && !isMixed;
+        paths.setLeak(pathId, new LeakSummary(citationHash, leakHopHash, LeakSummary.findCitedEnds(result)));
         return hasSameLeakHops ? Change.DETAILS : Change.LEAK_HOPS;
+    }
+
+    @Override
+    protected int prefetchResultTarget(int pathId) {
+        return routes.prefetchRoute(paths.getFirstRoute(pathId));
     }
 
     @Override
@@ -270,19 +352,14 @@ public final class RouteTable extends PathSource {
     }
 
     /** Returns {@link WatchedPaths#NO_PATH} at a limit, unless the route allocates nothing. */
-    private int internPath(long routeId, NormalizedPath path, Update update) {
-        boolean isExhausted = watcher.routeMemory.isExhausted() || paths.isFull();
-        boolean isFull = (isExhausted && !routes.canReuseMemory()) || routes.getSize() >= MAX_ROUTE_COUNT;
-        if (isFull && !routes.containsRoute(routeId)) {
+    private int internPath(QueuedUpdate update) {
+        boolean isExhausted = update.isMemoryExhausted || paths.isFull();
+        if ((isExhausted && !routes.hasRecordFor(update.id))
+                || (routes.getSize() >= MAX_ROUTE_COUNT && routes.findRoute(update.id) == NO_ROUTE)) {
             return WatchedPaths.NO_PATH;
         }
-        long key = PathEncoder.hashPath(path, update);
-        int pathId = paths.findPath(path, key);
-        if (pathId != WatchedPaths.NO_PATH) {
-            return pathId;
-        }
-        watcher.encoder.encodePath(path, update);
-        return isExhausted && !paths.canReuseMemory(watcher.encoder) ? pathId : paths.addPath(watcher.encoder, key);
+        int pathId = paths.findPath(update.path, update.key);
+        return pathId != WatchedPaths.NO_PATH ? pathId : paths.addPath(update, watcher.encoder, isExhausted);
     }
 
     /**
@@ -300,7 +377,7 @@ public final class RouteTable extends PathSource {
         boolean hadLeak = ResultCodes.isLeakProven(paths.getResultCode(pathId));
         boolean isContradicted = hadLeak
                 ? result.rampCheck == Verdict.VALID
-                        || (paths.getCitedEnds(pathId) & ~LeakSummary.findCitedEnds(result)) == 0
+                        || (paths.getLeak(pathId).citedEnds() & ~LeakSummary.findCitedEnds(result)) == 0
                 : result.leakProven;
         if (isContradicted) {
             return false;

@@ -1,5 +1,8 @@
 package org.hopproof.verifier.watch;
 
+import org.hopproof.core.verdict.Verdict;
+import org.hopproof.core.verdict.Reason;
+import org.hopproof.core.verdict.Result;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntCollection;
 import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
@@ -47,6 +50,11 @@ public final class WatchScheduler {
     /** Reused for each leak that a table reports. */
     final Update leakedRoute = new Update();
 
+    /** Reused for the results that paths have stored. */
+    final Result storedValid = createResult(Verdict.VALID, Reason.NONE);
+
+    final Result storedLeak = createResult(Verdict.INVALID, Reason.ROUTE_LEAK);
+
     final PathEncoder encoder = new PathEncoder();
     long watchedRouteCount;
     private final Supplier<AspaRecords> aspaSupplier;
@@ -82,6 +90,14 @@ public final class WatchScheduler {
         this.aspaSupplier = aspaSupplier;
         this.routeMemory = routeMemory;
         log.setChangeListener(this::handleDirectoryChange);
+    }
+
+    private static Result createResult(Verdict verdict, Reason reason) {
+        Result result = new Result();
+        result.verdict = verdict;
+        result.rampCheck = verdict;
+        result.reason = reason;
+        return result;
     }
 
     /** May be read from any thread. */

@@ -1,5 +1,9 @@
 package org.hopproof.verifier.watch;
 
+import org.hopproof.core.verdict.Result;
+import org.hopproof.verifier.path.QueuedUpdate;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import org.hopproof.verifier.path.SharedTokens;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import org.hopproof.core.path.NormalizedPath;
 import org.hopproof.verifier.path.PathEncoder;
@@ -42,6 +46,9 @@ final class WatchedPaths extends PathStore {
     /** A listener awaits another report of some of the path's leaks. */
     static final int REPORT_DUE = 4096;
 
+    /** The record has the citations of a Valid or Invalid result, and in place of the expiry the version of their view. */
+    private static final int HAS_CITATIONS = 1 << 15;
+
     /** Shifts each of the three retry flags to the one that says that the id is in its {@link RetryQueue}. */
     static final int QUEUED_SHIFT = 3;
 
@@ -57,11 +64,13 @@ final class WatchedPaths extends PathStore {
     private static final int EXPIRY = 2;
     private static final int ROUTE_COUNT = 3;
 
-    /** These three are from {@link LeakSummary}, and have a meaning only while the last result has a proven leak. */
-    private static final int CITATION_HASH = 4;
+    private static final LeakSummary NO_LEAK = new LeakSummary(0, 0, 0);
+    private static final int BYTES_PER_LEAK = 64;
 
-    private static final int LEAK_HOP_HASH = 5;
-    private static final int CITED_ENDS = 6;
+    private final SharedTokens sharedTokens;
+
+    /** By the key of a path, its last proven leak. Few paths have one. */
+    private final Long2ObjectOpenHashMap<LeakSummary> leaks = new Long2ObjectOpenHashMap<>(0);
 
     private HashIndex idsByKey = new HashIndex(this::getKey);
 
@@ -72,6 +81,11 @@ final class WatchedPaths extends PathStore {
     private long pathCount;
     private long expiringPathCount;
     private long expiringRouteCount;
+
+    WatchedPaths(SharedTokens sharedTokens) {
+        super(sharedTokens);
+        this.sharedTokens = sharedTokens;
+    }
 
     long getPathCount() {
         return pathCount;
@@ -97,9 +111,14 @@ final class WatchedPaths extends PathStore {
         return id != HashIndex.NO_ID && matchesPath(id, path) ? id : NO_PATH;
     }
 
-    /** Returns whether {@link #addPath} would allocate no record. */
-    boolean canReuseMemory(PathEncoder encoder) {
-        return freeIds.get(encoder.getSize()) != NO_PATH || hasCapacity(encoder);
+    /** See {@link HashIndex#prefetchKey}. */
+    int prefetchKey(long key) {
+        return idsByKey.prefetchKey(key);
+    }
+
+    /** Returns the id that {@link #findPath} will probably return. */
+    int findLikelyPath(long key) {
+        return Math.max(NO_PATH, idsByKey.findLikelyId(key));
     }
 
     /** Returns whether the ids are nearly used up, which takes 4 GB. */
@@ -107,9 +126,22 @@ final class WatchedPaths extends PathStore {
         return getEndId() >= 1 << 30;
     }
 
-    /** Adds the path that {@code encoder} holds, with no route, and returns its id. */
-    int addPath(PathEncoder encoder, long key) {
-        int id = freeIds.isEmpty() ? NO_PATH : freeIds.get(encoder.getSize());
+    /**
+     * Adds the path of {@code update}, with no route, and returns its id. Returns {@link #NO_PATH} if {@code
+     * isMemoryExhausted} and the path needs new memory.
+     */
+    int addPath(QueuedUpdate update, PathEncoder encoder, boolean isMemoryExhausted) {
+        long key = update.key;
+        encoder.encodePath(update.path, update.attributes);
+        boolean sharesTokens = sharedTokens.acceptsPath(update.path.getHopCount(), isMemoryExhausted);
+        int size = sharesTokens ? encoder.getSharedSize() : encoder.getSize();
+        int id = freeIds.isEmpty() ? NO_PATH : freeIds.get(size);
+        if (isMemoryExhausted && id == NO_PATH && !hasCapacity(size)) {
+            return NO_PATH;
+        }
+        if (sharesTokens) {
+            encoder.shareTokens(sharedTokens);
+        }
         if (id == NO_PATH) {
             id = appendPath(encoder, key);
         } else {
@@ -122,6 +154,7 @@ final class WatchedPaths extends PathStore {
         setFirstRoute(id, NO_ROUTE);
         idsByKey.putId(key, id);
         pathCount++;
+        sharedTokens.addPathCount(1);
         return id;
     }
 
@@ -129,11 +162,37 @@ final class WatchedPaths extends PathStore {
     void freeIfUnused(int id) {
         if (getFirstRoute(id) == NO_ROUTE && getEvaluationSlot(id) == 0) {
             idsByKey.removeId(getKey(id));
-            resetState(id, FREE);
-            pathCount--;
+            discardPath(id);
+            if (!leaks.isEmpty()) {
+                leaks.remove(getKey(id));
+            }
             setFirstRoute(id, freeIds.put(getNextId(id) - id, id));
             freeIntCount += getNextId(id) - id;
         }
+    }
+
+    /**
+     * Releases the shared tokens of up to {@code maxCount} records of a closed table, from {@code firstId} on, and returns
+     * the next id. A path with an evaluation is left to {@link #freeIfUnused}.
+     */
+    int releasePaths(int firstId, int maxCount) {
+        int id = firstId;
+        for (int count = 0; count < maxCount && id < getEndId(); count++, id = getNextId(id)) {
+            if (!hasFlag(id, FREE)) {
+                setFirstRoute(id, NO_ROUTE);
+                if (getEvaluationSlot(id) == 0) {
+                    discardPath(id);
+                }
+            }
+        }
+        return id;
+    }
+
+    private void discardPath(int id) {
+        resetState(id, FREE);
+        pathCount--;
+        sharedTokens.addPathCount(-1);
+        releaseTokens(id);
     }
 
     /** Returns the part of {@link #getByteCount} that free records take. */
@@ -144,6 +203,7 @@ final class WatchedPaths extends PathStore {
     /** Releases the memory of the free records. All ids change. */
     void compactPaths() {
         freeIds.clear();
+        leaks.trim();
         freeIntCount = 0;
         idsByKey = new HashIndex(this::getKey);
         removePaths(STATE, FREE);
@@ -195,22 +255,27 @@ final class WatchedPaths extends PathStore {
         resetState(id, (peeringHop + 1) << 24 | resultCode << 16);
     }
 
-    int getCitationHash(int id) {
-        return readField(id, CITATION_HASH);
+    /** Follows {@link #setResult} for a {@code result} that only a change of the view with {@code viewVersion} can change. */
+    void keepCitations(int id, Result result, int viewVersion) {
+        if (storeCitations(id, result)) {
+            setFlags(id, HAS_CITATIONS, true);
+            writeField(id, EXPIRY, viewVersion);
+        }
     }
 
-    int getLeakHopHash(int id) {
-        return readField(id, LEAK_HOP_HASH);
+    /** Returns whether the last result holds for a further route, and nothing else is due for the path. */
+    boolean hasReusableResult(int id, int viewVersion) {
+        return (readField(id, STATE) & 0xFFFF & ~QUEUED_FLAGS) == (HAS_CITATIONS | DECIDED)
+                && readField(id, EXPIRY) == viewVersion;
     }
 
-    int getCitedEnds(int id) {
-        return readField(id, CITED_ENDS);
+    /** Has a meaning only while the last result has a proven leak. */
+    LeakSummary getLeak(int id) {
+        return leaks.getOrDefault(getKey(id), NO_LEAK);
     }
 
-    void setLeak(int id, int citationHash, int leakHopHash, int citedEnds) {
-        writeField(id, CITATION_HASH, citationHash);
-        writeField(id, LEAK_HOP_HASH, leakHopHash);
-        writeField(id, CITED_ENDS, citedEnds);
+    void setLeak(int id, LeakSummary leak) {
+        leaks.put(getKey(id), leak);
     }
 
     /** Adds the path to the expiring counts ({@code sign} 1) or removes it (-1), if its verdict is expiring. */
@@ -249,6 +314,6 @@ final class WatchedPaths extends PathStore {
 
     @Override
     public long getByteCount() {
-        return super.getByteCount() + idsByKey.getByteCount();
+        return super.getByteCount() + idsByKey.getByteCount() + (long) BYTES_PER_LEAK * leaks.size();
     }
 }

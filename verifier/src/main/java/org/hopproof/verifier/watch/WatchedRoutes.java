@@ -1,106 +1,178 @@
 package org.hopproof.verifier.watch;
 
-import java.util.Arrays;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenCustomHashMap;
+import org.hopproof.core.crypto.SecretHash;
 import org.hopproof.core.path.Update;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One session's watched routes in fixed-size pages, so that growth copies nothing. The routes of one path form a doubly
- * linked list, newest first. A route has 24 bytes, and 16 more for its prefix unless the client stores that. Not thread-safe.
+ * One session's watched routes. The routes of one path form a doubly linked list, newest first. Not thread-safe.
+ *
+ * <p>A <i>dense</i> route is stored at its id, in 20 bytes, or 16 if the client stores its prefix. That is the case for ids
+ * that count up from 0. A <i>sparse</i> route also stores its id, and is found by a hash index. A route is known by its
+ * position times 2, plus 1 if it is sparse.
  */
 final class WatchedRoutes {
     private static final int NO_ROUTE = WatchedPaths.NO_ROUTE;
-    private static final int PAGE_SHIFT = 6;
-    private static final int ROUTE_ID = 0;
+    private static final int NO_PATH = WatchedPaths.NO_PATH;
 
-    /** The next route (upper half) and the previous one. */
-    private static final int LINKS = 1;
+    /** {@link #NO_PATH} in a free record. */
+    private static final int PATH_ID = 0;
 
-    /** Path id (32 bits), IP version (8), prefix length (8), result code (8). */
-    private static final int STATE = 2;
+    /** Of a free sparse record, the position of the next free one. */
+    private static final int NEXT = 1;
 
-    /** These two words are absent with a {@link PrefixSource}. */
-    private static final int PREFIX_HIGH = 3;
+    private static final int PREVIOUS = 2;
 
-    private static final int PREFIX_LOW = 4;
+    /** Bits 32 to 47 of the address (16 bits), the kind of the prefix (7), the result code (9). */
+    private static final int STATE = 3;
 
-    /** A hash map slot has 8 bytes, and the map is at least five sixteenths full. */
-    private static final int MAX_INDEX_BYTES_PER_ROUTE = 26;
+    /** The first 32 bits of the address. Absent with a {@link PrefixSource}. A sparse route's id follows. */
+    private static final int ADDRESS = 4;
 
-    private final WatchedPaths paths;
+    private static final int CODE_BITS = 9;
+    private static final int CODE_MASK = (1 << CODE_BITS) - 1;
+
+    // The kinds of a prefix. Its length is added to those of IPv4 and IPv6.
+    private static final int NO_PREFIX = 0;
+    private static final int IPV4 = 1;
+    private static final int IPV6 = 64;
+    private static final int LONG_PREFIX = 127;
+    private static final int MAX_INLINE_LENGTH = 48;
+    private static final int BYTES_PER_LONG_PREFIX = 80;
+
+    /** A prefix that a record has no room for, which global routing tables hardly have. */
+    private record LongPrefix(int ipVersion, int length, long high, long low) {}
+
     final @Nullable PrefixSource prefixSource;
-    private final int stride;
-    private RouteIndex routesById = new RouteIndex(this::getRouteId);
-    private long[][] pages = new long[1][];
-    private int allocatedCount;
-    private int firstFreeRoute = NO_ROUTE;
+    private final WatchedPaths paths;
+    private final RoutePages dense;
+    private final Long2ObjectOpenCustomHashMap<LongPrefix> longPrefixesById =
+            new Long2ObjectOpenCustomHashMap<>(0, SecretHash.LONG_STRATEGY);
+    private final RoutePages sparse;
+    private HashIndex sparseIndex = new HashIndex(this::getSparseId);
+    private int sparseEnd;
+    private int firstFreeSparse = NO_ROUTE;
+    private int denseCount;
 
     WatchedRoutes(WatchedPaths paths, @Nullable PrefixSource prefixSource) {
         this.paths = paths;
         this.prefixSource = prefixSource;
-        stride = (prefixSource == null ? PREFIX_LOW : STATE) + 1;
+        dense = new RoutePages((prefixSource == null ? ADDRESS : STATE) + 1);
+        sparse = new RoutePages(dense.stride + 2);
     }
 
     int getSize() {
-        return routesById.size();
+        return denseCount + sparseIndex.getSize();
     }
 
-    boolean containsRoute(long routeId) {
-        return routesById.containsKey(routeId);
+    /** Returns the route with {@code routeId}, or {@link WatchedPaths#NO_ROUTE}. */
+    int findRoute(long routeId) {
+        if (dense.hasPage(routeId) && getPathId((int) routeId << 1) != NO_PATH) {
+            return (int) routeId << 1;
+        }
+        int position = sparseIndex.getSize() == 0 ? NO_ROUTE : sparseIndex.findId(routeId);
+        return position << 1 | 1;
+    }
+
+    /** Loads what {@link #findRoute} reads first into the core's cache. The caller must keep the result. */
+    int prefetchId(long routeId) {
+        return dense.hasPage(routeId) ? prefetchRoute((int) routeId << 1) : sparseIndex.prefetchKey(routeId);
+    }
+
+    /** Like {@link #prefetchId}, for the record of {@code route}, which may be {@link WatchedPaths#NO_ROUTE}. */
+    int prefetchRoute(int route) {
+        return route == NO_ROUTE ? 0 : read(route, PATH_ID) + read(route, getPages(route).stride - 1);
+    }
+
+    /** Like {@link #prefetchId}, for what the removal of the route with {@code routeId} writes. It follows that call. */
+    int prefetchNeighbors(long routeId) {
+        int route = findRoute(routeId);
+        return route == NO_ROUTE
+                ? 0
+                : paths.prefetchPath(getPathId(route))
+                        + prefetchRoute(getNext(route))
+                        + prefetchRoute(read(route, PREVIOUS));
     }
 
     /** Returns the path of {@code routeId} if its last result has a proven leak, and else {@link WatchedPaths#NO_PATH}. */
     int findLeakedPath(long routeId) {
-        int route = routesById.get(routeId);
-        return route != NO_ROUTE && ResultCodes.isLeakProven(getResultCode(route))
-                ? getPathId(route)
-                : WatchedPaths.NO_PATH;
+        int route = findRoute(routeId);
+        return route != NO_ROUTE && ResultCodes.isLeakProven(getResultCode(route)) ? getPathId(route) : NO_PATH;
     }
 
     /**
      * Adds a route on {@code pathId} that awaits its first result. Returns the result code of the route with the same
      * id that it replaced, or {@link ResultCodes#AWAITING}.
      */
-    int putRoute(long routeId, int pathId, Update update) {
-        int route = allocateRoute();
-        int next = paths.getFirstRoute(pathId);
-        write(route, ROUTE_ID, routeId);
-        long state = (long) pathId << 32 | ResultCodes.AWAITING;
-        if (prefixSource == null) {
-            write(route, PREFIX_HIGH, update.prefixHigh);
-            write(route, PREFIX_LOW, update.prefixLow);
-            state |= (update.ipVersion & 0xFF) << 16 | (update.prefixLength & 0xFF) << 8;
+    int putRoute(long routeId, int pathId, Update prefix) {
+        int route = findRoute(routeId);
+        int oldPathId = NO_PATH;
+        int oldCode = ResultCodes.AWAITING;
+        if (route == NO_ROUTE) {
+            route = allocateRoute(routeId);
+        } else {
+            oldPathId = getPathId(route);
+            oldCode = getResultCode(route);
+            unlinkRoute(route, routeId);
         }
-        write(route, STATE, state);
-        setLinks(route, next, NO_ROUTE);
+        int next = paths.getFirstRoute(pathId);
+        int[] page = getPages(route).getPage(route >> 1);
+        int offset = getPages(route).getOffset(route >> 1);
+        page[offset + PATH_ID] = pathId;
+        page[offset + NEXT] = next;
+        page[offset + PREVIOUS] = NO_ROUTE;
+        page[offset + STATE] = ResultCodes.AWAITING;
+        if (prefixSource == null) {
+            page[offset + ADDRESS] = (int) (prefix.prefixHigh >> 32);
+            page[offset + STATE] |= ((int) prefix.prefixHigh & 0xFFFF_0000) | storeKind(routeId, prefix) << CODE_BITS;
+        }
         if (next != NO_ROUTE) {
-            setLinks(next, getNext(next), route);
+            write(next, PREVIOUS, route);
         }
         paths.setFirstRoute(pathId, route);
         paths.addRouteCount(pathId, 1);
-        return freeRoute(routesById.put(routeId, route));
+        if (oldPathId != NO_PATH) {
+            paths.freeIfUnused(oldPathId);
+        }
+        return oldCode;
     }
 
     /** Returns the result code of the removed route, or {@link ResultCodes#AWAITING}. */
     int removeRoute(long routeId) {
-        return freeRoute(routesById.remove(routeId));
+        int route = findRoute(routeId);
+        if (route == NO_ROUTE) {
+            return ResultCodes.AWAITING;
+        }
+        int pathId = getPathId(route);
+        unlinkRoute(route, routeId);
+        write(route, PATH_ID, NO_PATH);
+        if (isSparse(route)) {
+            sparseIndex.removeId(routeId);
+            write(route, NEXT, firstFreeSparse);
+            firstFreeSparse = route >> 1;
+        } else {
+            denseCount--;
+        }
+        paths.freeIfUnused(pathId);
+        return getResultCode(route);
     }
 
     /** Returns the next route on the same path, or {@link WatchedPaths#NO_ROUTE}. */
     int getNext(int route) {
-        return (int) (read(route, LINKS) >> 32);
+        return read(route, NEXT);
     }
 
     long getRouteId(int route) {
-        return read(route, ROUTE_ID);
+        return isSparse(route) ? getSparseId(route >> 1) : route >> 1;
     }
 
     int getResultCode(int route) {
-        return (int) read(route, STATE) & 0xFF;
+        return read(route, STATE) & CODE_MASK;
     }
 
     void setResultCode(int route, int resultCode) {
-        write(route, STATE, (read(route, STATE) & ~0xFFL) | resultCode);
+        write(route, STATE, (read(route, STATE) & ~CODE_MASK) | resultCode);
     }
 
     void loadPrefix(int route, Update update) {
@@ -108,123 +180,190 @@ final class WatchedRoutes {
             prefixSource.readPrefix(getRouteId(route), update);
             return;
         }
-        int state = (int) read(route, STATE);
-        update.ipVersion = state >> 16;
-        update.prefixLength = state >> 8 & 0xFF;
-        update.prefixHigh = read(route, PREFIX_HIGH);
-        update.prefixLow = read(route, PREFIX_LOW);
+        int kind = getKind(route);
+        if (kind == LONG_PREFIX) {
+            LongPrefix prefix = longPrefixesById.get(getRouteId(route));
+            update.ipVersion = prefix.ipVersion();
+            update.prefixLength = prefix.length();
+            update.prefixHigh = prefix.high();
+            update.prefixLow = prefix.low();
+            return;
+        }
+        update.ipVersion = kind == NO_PREFIX ? 0 : kind < IPV6 ? 4 : 6;
+        update.prefixLength = kind == NO_PREFIX ? 0 : kind - (kind < IPV6 ? IPV4 : IPV6);
+        update.prefixHigh = (long) read(route, ADDRESS) << 32 | (read(route, STATE) & 0xFFFF_0000L);
+        update.prefixLow = 0;
     }
 
-    /** Returns an upper bound on the memory of the routes. */
     long getByteCount() {
-        return (long) allocatedCount * (stride * Long.BYTES + MAX_INDEX_BYTES_PER_ROUTE);
+        return dense.getByteCount()
+                + sparse.getByteCount()
+                + sparseIndex.getByteCount()
+                + (long) BYTES_PER_LONG_PREFIX * longPrefixesById.size();
     }
 
-    /** Returns the part of {@link #getByteCount} that free routes take. */
+    /** Returns a lower bound on the part of {@link #getByteCount} that {@link #compactRoutes} would release. */
     long getFreeBytes() {
-        return (long) (allocatedCount - getSize()) * (stride * Long.BYTES + MAX_INDEX_BYTES_PER_ROUTE);
+        long freeInts = (long) Math.max(0, dense.getCapacity() - RoutePages.PAGE_SIZE - 4 * denseCount) * dense.stride
+                + (long) (sparseEnd - sparseIndex.getSize()) * sparse.stride;
+        return Integer.BYTES * freeInts;
     }
 
-    /** Returns whether a further route would allocate nothing, and leave the free one that a replacement needs. */
-    boolean canReuseMemory() {
-        return allocatedCount - getSize() > 1;
+    /** Returns whether {@link #putRoute} would allocate no record. */
+    boolean hasRecordFor(long routeId) {
+        return dense.hasPage(routeId) || firstFreeSparse != NO_ROUTE || findRoute(routeId) != NO_ROUTE;
     }
 
     /** Gives the routes of {@code pathId} that id, after the path has moved. */
     void movePath(int pathId) {
         for (int route = paths.getFirstRoute(pathId); route != NO_ROUTE; route = getNext(route)) {
-            write(route, STATE, (long) pathId << 32 | (read(route, STATE) & 0xFFFF_FFFFL));
+            write(route, PATH_ID, pathId);
         }
     }
 
-    /** Moves the last routes into the free ones before them, and releases the pages and index slots that are left. */
+    /** Makes the routes of nearly empty dense pages sparse, moves the sparse routes together, and releases the rest. */
     void compactRoutes() {
-        int size = getSize();
-        routesById = new RouteIndex(this::getRouteId);
-        int lastRoute = allocatedCount - 1;
-        for (int route = 0; route < size; route++) {
-            if (getPathId(route) == WatchedPaths.NO_PATH) {
-                while (getPathId(lastRoute) == WatchedPaths.NO_PATH) {
-                    lastRoute--;
+        int sparseCount = sparseIndex.getSize();
+        int lastPosition = sparseEnd - 1;
+        sparseIndex = new HashIndex(this::getSparseId);
+        for (int position = 0; position < sparseCount; position++) {
+            if (getPathId(position << 1 | 1) == NO_PATH) {
+                while (getPathId(lastPosition << 1 | 1) == NO_PATH) {
+                    lastPosition--;
                 }
-                moveRoute(lastRoute--, route);
+                moveRoute(lastPosition-- << 1 | 1, position << 1 | 1, sparse.stride);
             }
-            routesById.put(getRouteId(route), route);
+            sparseIndex.putId(getSparseId(position), position);
         }
-        allocatedCount = size;
-        firstFreeRoute = NO_ROUTE;
-        pages = Arrays.copyOf(pages, (size >> PAGE_SHIFT) + 1);
+        while (sparse.getCapacity() - RoutePages.PAGE_SIZE >= sparseCount) {
+            sparse.removePage(sparse.getCapacity() - 1);
+        }
+        sparseEnd = sparseCount;
+        firstFreeSparse = NO_ROUTE;
+        for (int firstId = 0; firstId < dense.getEndIndex(); firstId += RoutePages.PAGE_SIZE) {
+            if (dense.hasPage(firstId)) {
+                compactDensePage(firstId);
+            }
+        }
+        longPrefixesById.trim();
     }
 
-    private void moveRoute(int source, int target) {
-        for (int field = 0; field < stride; field++) {
+    private void compactDensePage(int firstId) {
+        int count = 0;
+        for (int id = firstId; id < firstId + RoutePages.PAGE_SIZE; id++) {
+            count += getPathId(id << 1) == NO_PATH ? 0 : 1;
+        }
+        if (count >= RoutePages.PAGE_SIZE / 4) {
+            return;
+        }
+        for (int id = firstId; id < firstId + RoutePages.PAGE_SIZE; id++) {
+            if (getPathId(id << 1) != NO_PATH) {
+                moveRoute(id << 1, allocateSparse(id), dense.stride);
+            }
+        }
+        denseCount -= count;
+        dense.removePage(firstId);
+    }
+
+    private void moveRoute(int source, int target, int fieldCount) {
+        for (int field = 0; field < fieldCount; field++) {
             write(target, field, read(source, field));
         }
         linkNeighbors(target, target, target);
     }
 
+    private void unlinkRoute(int route, long routeId) {
+        linkNeighbors(route, getNext(route), read(route, PREVIOUS));
+        paths.addRouteCount(getPathId(route), -1);
+        if (getKind(route) == LONG_PREFIX) {
+            longPrefixesById.remove(routeId);
+        }
+    }
+
     /** Makes {@code next} follow the predecessor of {@code route}, and {@code previous} precede its successor. */
     private void linkNeighbors(int route, int next, int previous) {
-        int predecessor = getPrevious(route);
+        int predecessor = read(route, PREVIOUS);
         int successor = getNext(route);
         if (predecessor == NO_ROUTE) {
             paths.setFirstRoute(getPathId(route), next);
         } else {
-            setLinks(predecessor, next, getPrevious(predecessor));
+            write(predecessor, NEXT, next);
         }
         if (successor != NO_ROUTE) {
-            setLinks(successor, getNext(successor), previous);
+            write(successor, PREVIOUS, previous);
         }
     }
 
-    /** Returns {@link WatchedPaths#NO_PATH} for a free route. */
-    private int getPathId(int route) {
-        return (int) (read(route, STATE) >> 32);
-    }
-
-    private int allocateRoute() {
-        if (firstFreeRoute != NO_ROUTE) {
-            int route = firstFreeRoute;
-            firstFreeRoute = getNext(route);
-            return route;
+    /** A dense page is added only while the dense pages stay half full, so that no choice of ids wastes memory. */
+    private int allocateRoute(long routeId) {
+        if (!dense.hasPage(routeId)) {
+            if (routeId < 0 || routeId > 4L * getSize() + RoutePages.PAGE_SIZE || dense.getCapacity() > 2 * denseCount) {
+                return allocateSparse(routeId);
+            }
+            dense.addPage((int) routeId);
         }
-        int page = allocatedCount >> PAGE_SHIFT;
-        if (page == pages.length) {
-            pages = Arrays.copyOf(pages, 2 * page);
+        denseCount++;
+        return (int) routeId << 1;
+    }
+
+    private int allocateSparse(long routeId) {
+        int position = firstFreeSparse;
+        if (position != NO_ROUTE) {
+            firstFreeSparse = getNext(position << 1 | 1);
+        } else {
+            position = sparseEnd++;
+            if (position == sparse.getCapacity()) {
+                sparse.addPage(position);
+            }
         }
-        if (pages[page] == null) {
-            pages[page] = new long[stride << PAGE_SHIFT];
+        int route = position << 1 | 1;
+        write(route, dense.stride, (int) (routeId >> 32));
+        write(route, dense.stride + 1, (int) routeId);
+        sparseIndex.putId(routeId, position);
+        return route;
+    }
+
+    /** Returns the kind of {@code prefix}, which is stored if that is {@link #LONG_PREFIX}. */
+    private int storeKind(long routeId, Update prefix) {
+        int length = prefix.prefixLength;
+        int maxLength = prefix.ipVersion == 0 ? 0 : MAX_INLINE_LENGTH;
+        if ((prefix.prefixLow | (prefix.prefixHigh & 0xFFFF)) == 0 && length >= 0 && length <= maxLength) {
+            return prefix.ipVersion == 0 ? NO_PREFIX : (prefix.ipVersion == 4 ? IPV4 : IPV6) + length;
         }
-        return allocatedCount++;
+        longPrefixesById.put(routeId, new LongPrefix(prefix.ipVersion, length, prefix.prefixHigh, prefix.prefixLow));
+        return LONG_PREFIX;
     }
 
-    private int freeRoute(int route) {
-        if (route == NO_ROUTE) {
-            return ResultCodes.AWAITING;
-        }
-        int pathId = getPathId(route);
-        linkNeighbors(route, getNext(route), getPrevious(route));
-        write(route, STATE, getResultCode(route));
-        setLinks(route, firstFreeRoute, NO_ROUTE);
-        firstFreeRoute = route;
-        paths.addRouteCount(pathId, -1);
-        paths.freeIfUnused(pathId);
-        return getResultCode(route);
+    private int getKind(int route) {
+        return read(route, STATE) >> CODE_BITS & LONG_PREFIX;
     }
 
-    private int getPrevious(int route) {
-        return (int) read(route, LINKS);
+    /** Returns {@link WatchedPaths#NO_PATH} for a free record. */
+    int getPathId(int route) {
+        return read(route, PATH_ID);
     }
 
-    private void setLinks(int route, int next, int previous) {
-        write(route, LINKS, (long) next << 32 | Integer.toUnsignedLong(previous));
+    private long getSparseId(int position) {
+        int[] page = sparse.getPage(position);
+        int offset = sparse.getOffset(position) + dense.stride;
+        return (long) page[offset] << 32 | Integer.toUnsignedLong(page[offset + 1]);
     }
 
-    private long read(int route, int field) {
-        return pages[route >> PAGE_SHIFT][(route & ((1 << PAGE_SHIFT) - 1)) * stride + field];
+    private static boolean isSparse(int route) {
+        return (route & 1) != 0;
     }
 
-    private void write(int route, int field, long value) {
-        pages[route >> PAGE_SHIFT][(route & ((1 << PAGE_SHIFT) - 1)) * stride + field] = value;
+    private RoutePages getPages(int route) {
+        return isSparse(route) ? sparse : dense;
+    }
+
+    private int read(int route, int field) {
+        RoutePages pages = getPages(route);
+        return pages.getPage(route >> 1)[pages.getOffset(route >> 1) + field];
+    }
+
+    private void write(int route, int field, int value) {
+        RoutePages pages = getPages(route);
+        pages.getPage(route >> 1)[pages.getOffset(route >> 1) + field] = value;
     }
 }

@@ -81,7 +81,6 @@ class AnswerCacheTest {
         AtomicIntegerArray addCounts = new AtomicIntegerArray(linkCount + 1);
 
         Runnable addLinks = () -> {
-            long[] words = new long[2];
             for (int asn = 1; asn <= linkCount; asn++) {
                 try (CacheLock lock = new CacheLock()) {
                     lock.lockCache(cache);
@@ -90,8 +89,7 @@ class AnswerCacheTest {
                         addCounts.incrementAndGet(asn);
                     }
                 }
-                cache.loadWords(new int[] {asn, HUB}, 1, words);
-                assertThat(LinkEnd.getIndex(words[0])).isEqualTo(asn);
+                assertThat(LinkEnd.getIndex(cache.findWord(asn, HUB))).isEqualTo(asn);
             }
         };
         ExecutorService executor = Executors.newFixedThreadPool(4);
