@@ -141,6 +141,11 @@ public final class Host implements Closeable {
         return clock;
     }
 
+    /** See {@link VerifierGroup#isAwaitingAnswers}. {@code loopIndex} is that in {@link Transport#getEventLoops}. */
+    public boolean isAwaitingAnswers(int loopIndex) {
+        return verifiers.isAwaitingAnswers(loopIndex);
+    }
+
     public HeapBudget getHeapBudget() {
         return verifiers.getHeapBudget();
     }

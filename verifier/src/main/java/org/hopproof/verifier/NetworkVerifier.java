@@ -1,6 +1,5 @@
 package org.hopproof.verifier;
 
-import org.hopproof.verifier.path.SharedTokens;
 import io.netty.channel.EventLoop;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -21,6 +20,7 @@ import org.hopproof.verifier.cache.LinkEnd;
 import org.hopproof.verifier.evaluation.OwnPolicy;
 import org.hopproof.verifier.fetch.LogReader;
 import org.hopproof.verifier.fetch.Querier;
+import org.hopproof.verifier.path.SharedTokens;
 import org.hopproof.verifier.watch.NeighborScan;
 import org.hopproof.verifier.watch.NeighborScan.NeighborRole;
 import org.hopproof.verifier.watch.PolicyPreview;

@@ -1,19 +1,19 @@
 package org.hopproof.verifier;
 
-import org.hopproof.verifier.path.QueuedUpdate;
-import org.hopproof.verifier.path.PathEncoder;
-import org.hopproof.verifier.cache.AnswerCache;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLong;
 import org.hopproof.core.path.Update;
 import org.hopproof.core.verdict.Reason;
 import org.hopproof.core.verdict.Result;
 import org.hopproof.core.verdict.Verdict;
+import org.hopproof.verifier.cache.AnswerCache;
 import org.hopproof.verifier.evaluation.Evaluation;
 import org.hopproof.verifier.evaluation.PathSource;
 import org.hopproof.verifier.fetch.EvidenceCollector;
 import org.hopproof.verifier.fetch.LogReader;
 import org.hopproof.verifier.fetch.Querier;
+import org.hopproof.verifier.path.PathEncoder;
+import org.hopproof.verifier.path.QueuedUpdate;
 import org.hopproof.verifier.watch.RouteTable;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;

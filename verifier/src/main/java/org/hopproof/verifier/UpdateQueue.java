@@ -1,12 +1,12 @@
 package org.hopproof.verifier;
 
-import org.hopproof.verifier.watch.RouteTable;
 import org.hopproof.core.path.NormalizedPath;
 import org.hopproof.verifier.cache.LinkBatch;
 import org.hopproof.verifier.cache.MemoryLimit;
 import org.hopproof.verifier.evaluation.Pipeline;
 import org.hopproof.verifier.fetch.LogReader;
 import org.hopproof.verifier.path.QueuedUpdate;
+import org.hopproof.verifier.watch.RouteTable;
 
 /**
  * Collects the updates of all sessions on one event loop, so that their tables are read for many updates at once and the

@@ -1,7 +1,5 @@
 package org.hopproof.verifier;
 
-import org.hopproof.log.directory.Directory;
-import java.util.concurrent.RejectedExecutionException;
 import io.netty.channel.EventLoop;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -9,6 +7,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.function.IntFunction;
@@ -21,6 +20,7 @@ import org.hopproof.core.policy.AspaRecords;
 import org.hopproof.core.verdict.Reason;
 import org.hopproof.core.verdict.Verdict;
 import org.hopproof.log.client.LogView;
+import org.hopproof.log.directory.Directory;
 import org.hopproof.net.Clock;
 import org.hopproof.transport.QuestionSender;
 import org.hopproof.transport.SealedAnswerSource;
@@ -93,6 +93,12 @@ public final class VerifierGroup {
     public NetworkVerifier createVerifier(
             int asn, IntFunction<@Nullable OwnCommitment> commitmentsByEpoch, LongSupplier outOfSyncMillis) {
         return new NetworkVerifier(asn, new OwnPolicy(asn, commitmentsByEpoch, outOfSyncMillis), this);
+    }
+
+    /** Returns whether the event loop with {@code loopIndex} has a lookup or a question in flight. The read is racy. */
+    public boolean isAwaitingAnswers(int loopIndex) {
+        return loops.get(loopIndex).pipeline.getCounters().openLookupCount > 0
+                || loops.get(loopIndex).pipeline.getCounters().openQuestionCount > 0;
     }
 
     public HeapBudget getHeapBudget() {

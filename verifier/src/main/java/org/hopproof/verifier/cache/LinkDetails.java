@@ -1,10 +1,10 @@
 package org.hopproof.verifier.cache;
 
-import java.util.concurrent.atomic.AtomicInteger;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /**
  * The tokens and the waiters of each end in an {@link AnswerCache}. They are in pages, in order of insertion, so that a

@@ -1,6 +1,5 @@
 package org.hopproof.verifier.evaluation;
 
-import org.hopproof.verifier.cache.LinkBatch;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.function.Supplier;
 import org.hopproof.core.path.NormalizedPath;
@@ -8,6 +7,7 @@ import org.hopproof.core.policy.AspaRecords;
 import org.hopproof.core.verdict.Reason;
 import org.hopproof.core.verdict.Result;
 import org.hopproof.verifier.cache.CacheLock;
+import org.hopproof.verifier.cache.LinkBatch;
 import org.hopproof.verifier.fetch.AnswerSources;
 import org.hopproof.verifier.fetch.FetchCounters;
 import org.hopproof.verifier.fetch.LogReader;

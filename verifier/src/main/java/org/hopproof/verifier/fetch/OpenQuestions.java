@@ -1,10 +1,10 @@
 package org.hopproof.verifier.fetch;
 
 import it.unimi.dsi.fastutil.ints.IntArrays;
-import org.hopproof.verifier.cache.LinkBatch;
 import org.hopproof.core.crypto.Sha256;
 import org.hopproof.log.directory.Directory;
 import org.hopproof.verifier.cache.AnswerCache;
+import org.hopproof.verifier.cache.LinkBatch;
 import org.hopproof.verifier.cache.LinkEnd;
 
 /** One event loop's lookups and live questions that have no outcome yet. A slot is its question's tag. Not thread-safe. */

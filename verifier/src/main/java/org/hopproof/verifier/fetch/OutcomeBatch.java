@@ -1,6 +1,5 @@
 package org.hopproof.verifier.fetch;
 
-import org.hopproof.verifier.cache.LinkBatch;
 import io.netty.channel.EventLoop;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
@@ -15,6 +14,7 @@ import org.hopproof.log.directory.Directory;
 import org.hopproof.transport.AnswerListener;
 import org.hopproof.transport.SealedAnswerSource;
 import org.hopproof.verifier.cache.CacheLock;
+import org.hopproof.verifier.cache.LinkBatch;
 
 /**
  * The open and check stages: collects the sealed and live answers of one read, checks them together against the log's

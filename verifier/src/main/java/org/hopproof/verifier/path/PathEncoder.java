@@ -16,8 +16,8 @@ public final class PathEncoder {
     private static final int FOUND_AMBIGUOUS = 2;
 
     /** The header is zero, but for the shape. */
-    int[] record = new int[
-            PathStore.getTokensOffset(NormalizedPath.MAX_LENGTH) + SharedTokens.HOP_SIZE * NormalizedPath.MAX_LENGTH];
+    int[] record = new int
+            [PathStore.getTokensOffset(NormalizedPath.MAX_LENGTH) + SharedTokens.HOP_SIZE * NormalizedPath.MAX_LENGTH];
 
     /** By a hash of an ASN, the last position of the path with that hash, plus 1. All zero between calls. */
     private final int[] lastPositions = new int[1 << POSITION_HASH_BITS];
@@ -102,7 +102,7 @@ public final class PathEncoder {
     }
 
     private static int hashAsn(int asn) {
-        return asn * 0x9E3779B9 >>> Integer.SIZE - POSITION_HASH_BITS;
+        return (asn * 0x9E3779B9) >>> (Integer.SIZE - POSITION_HASH_BITS);
     }
 
     /** Gives each token to each end of its network on its side, and returns the flags of what it has found. */

@@ -1,16 +1,16 @@
 package org.hopproof.verifier.path;
 
-import org.hopproof.core.verdict.Result;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import org.hopproof.verifier.cache.AnswerCache;
-import org.hopproof.verifier.cache.LinkBatch;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
+import java.util.Objects;
 import org.hopproof.core.path.LinkTokens;
 import org.hopproof.core.path.NormalizedPath;
 import org.hopproof.core.path.Role;
 import org.hopproof.core.path.Update;
+import org.hopproof.core.verdict.Result;
+import org.hopproof.verifier.cache.AnswerCache;
+import org.hopproof.verifier.cache.LinkBatch;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Paths with their link tokens, as variable-length records in pages, so that growth copies nothing. A path's id is the
@@ -42,7 +42,8 @@ public class PathStore {
     /** Above the size of a path of 13 ASNs with all of its tokens. */
     private static final int MAX_USUAL_SIZE = 132;
 
-    // A citation word has the network's epoch (16 bits), the code of the hop that it sends (8), and 4 flags for each end
+    // A citation word has the network's epoch (16 bits), the code of the hop that it sends (8), and 4 flags for each
+    // end
     // of that hop.
     private static final int EPOCH_SHIFT = 16;
     private static final int HOP_CODE_SHIFT = 8;

@@ -1,8 +1,8 @@
 package org.hopproof.verifier.watch;
 
-import org.hopproof.core.path.NormalizedPath;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import org.hopproof.core.path.NormalizedPath;
 import org.hopproof.core.path.Update;
 import org.hopproof.core.policy.Policy;
 import org.hopproof.core.verdict.Result;

@@ -8,24 +8,24 @@ import static org.hopproof.verifier.watch.WatchedPaths.NO_ROUTE;
 import static org.hopproof.verifier.watch.WatchedPaths.REPORT_DUE;
 import static org.hopproof.verifier.watch.WatchedPaths.RETRY;
 
-import java.util.concurrent.TimeUnit;
-import org.hopproof.verifier.cache.LinkBatch;
-import org.hopproof.verifier.path.QueuedUpdate;
-import org.hopproof.verifier.path.SharedTokens;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import it.unimi.dsi.fastutil.longs.LongSets;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.hopproof.core.path.NormalizedPath;
 import org.hopproof.core.path.Update;
 import org.hopproof.core.verdict.HopType;
 import org.hopproof.core.verdict.Reason;
 import org.hopproof.core.verdict.Result;
 import org.hopproof.core.verdict.Verdict;
+import org.hopproof.verifier.cache.LinkBatch;
 import org.hopproof.verifier.evaluation.Evaluation;
 import org.hopproof.verifier.evaluation.OwnPolicy;
 import org.hopproof.verifier.evaluation.PathSource;
 import org.hopproof.verifier.fetch.Querier;
+import org.hopproof.verifier.path.QueuedUpdate;
+import org.hopproof.verifier.path.SharedTokens;
 import org.jspecify.annotations.Nullable;
 
 /**

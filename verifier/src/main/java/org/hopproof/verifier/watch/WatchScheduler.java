@@ -1,8 +1,5 @@
 package org.hopproof.verifier.watch;
 
-import org.hopproof.core.verdict.Verdict;
-import org.hopproof.core.verdict.Reason;
-import org.hopproof.core.verdict.Result;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntCollection;
 import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
@@ -13,6 +10,9 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.hopproof.core.path.Update;
 import org.hopproof.core.policy.AspaRecords;
+import org.hopproof.core.verdict.Reason;
+import org.hopproof.core.verdict.Result;
+import org.hopproof.core.verdict.Verdict;
 import org.hopproof.log.client.LogView;
 import org.hopproof.verifier.cache.MemoryLimit;
 import org.hopproof.verifier.evaluation.OwnPolicy;

@@ -1,13 +1,13 @@
 package org.hopproof.verifier.watch;
 
-import org.hopproof.core.verdict.Result;
-import org.hopproof.verifier.path.QueuedUpdate;
-import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
-import org.hopproof.verifier.path.SharedTokens;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import org.hopproof.core.path.NormalizedPath;
+import org.hopproof.core.verdict.Result;
 import org.hopproof.verifier.path.PathEncoder;
 import org.hopproof.verifier.path.PathStore;
+import org.hopproof.verifier.path.QueuedUpdate;
+import org.hopproof.verifier.path.SharedTokens;
 
 /**
  * The distinct paths of one session's watched routes, and what their routes were told. A record's key is its {@link

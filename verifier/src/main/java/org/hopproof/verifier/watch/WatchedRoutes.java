@@ -209,9 +209,12 @@ final class WatchedRoutes {
         return Integer.BYTES * freeInts;
     }
 
-    /** Returns whether {@link #putRoute} would allocate no record. */
+    /** Returns whether {@link #putRoute} would allocate no record, or less than the next compaction releases. */
     boolean hasRecordFor(long routeId) {
-        return dense.hasPage(routeId) || firstFreeSparse != NO_ROUTE || findRoute(routeId) != NO_ROUTE;
+        return dense.hasPage(routeId)
+                || firstFreeSparse != NO_ROUTE
+                || sparse.getByteCount() < getFreeBytes()
+                || findRoute(routeId) != NO_ROUTE;
     }
 
     /** Gives the routes of {@code pathId} that id, after the path has moved. */
@@ -297,7 +300,9 @@ final class WatchedRoutes {
     /** A dense page is added only while the dense pages stay half full, so that no choice of ids wastes memory. */
     private int allocateRoute(long routeId) {
         if (!dense.hasPage(routeId)) {
-            if (routeId < 0 || routeId > 4L * getSize() + RoutePages.PAGE_SIZE || dense.getCapacity() > 2 * denseCount) {
+            if (routeId < 0
+                    || routeId > 4L * getSize() + RoutePages.PAGE_SIZE
+                    || dense.getCapacity() > 2 * denseCount) {
                 return allocateSparse(routeId);
             }
             dense.addPage((int) routeId);

@@ -65,7 +65,8 @@ class WatchedPathsTest {
     }
 
     private static Update createPathWithCommonHops(SplittableRandom random) {
-        Update update = Update.of(Role.PEER, random.ints(1, 30).distinct().limit(4).toArray());
+        Update update =
+                Update.of(Role.PEER, random.ints(1, 30).distinct().limit(4).toArray());
         for (int position = 1; position < update.pathLength; position++) {
             int sender = update.path[position];
             int receiver = update.path[position - 1];

@@ -60,7 +60,7 @@ class WatchedRoutesTest {
         prefix.ipVersion = new int[] {0, 4, 6}[random.nextInt(3)];
         prefix.prefixLength = prefix.ipVersion == 0 ? 0 : random.nextInt(prefix.ipVersion == 4 ? 33 : 129);
         prefix.prefixHigh = prefix.prefixLength == 0 ? 0 : random.nextLong() << Math.max(0, 64 - prefix.prefixLength);
-        prefix.prefixLow = prefix.prefixLength <= 64 ? 0 : random.nextLong() << 128 - prefix.prefixLength;
+        prefix.prefixLow = prefix.prefixLength <= 64 ? 0 : random.nextLong() << (128 - prefix.prefixLength);
         int pathId = pathIds[random.nextInt(pathIds.length)];
         int oldCode = routes.putRoute(routeId, pathId, prefix);
         int resultCode = random.nextInt(512);
@@ -73,7 +73,9 @@ class WatchedRoutesTest {
         Map<Long, Route> listed = new HashMap<>();
         Update prefix = new Update();
         for (int pathId : pathIds) {
-            for (int route = paths.getFirstRoute(pathId); route != WatchedPaths.NO_ROUTE; route = routes.getNext(route)) {
+            for (int route = paths.getFirstRoute(pathId);
+                    route != WatchedPaths.NO_ROUTE;
+                    route = routes.getNext(route)) {
                 routes.loadPrefix(route, prefix);
                 listed.put(routes.getRouteId(route), createRoute(pathId, routes.getResultCode(route), prefix));
             }
@@ -82,7 +84,8 @@ class WatchedRoutesTest {
     }
 
     private static Route createRoute(int pathId, int resultCode, Update prefix) {
-        return new Route(pathId, resultCode, prefix.ipVersion, prefix.prefixLength, prefix.prefixHigh, prefix.prefixLow);
+        return new Route(
+                pathId, resultCode, prefix.ipVersion, prefix.prefixLength, prefix.prefixHigh, prefix.prefixLow);
     }
 
     /** The path has an evaluation, so that it outlasts its routes. */
