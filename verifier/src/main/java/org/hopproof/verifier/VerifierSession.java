@@ -33,7 +33,7 @@ public interface VerifierSession {
 
     void withdraw(long routeId);
 
-    /** Returns the time that a question is expected to take, for a caller that queues updates under a {@link WaitLimit}. */
+    /** Returns the time that a question is expected to take, for a caller that queues updates under a wait limit. */
     default int getRoundMillis() {
         return 0;
     }

@@ -2,7 +2,7 @@ package org.hopproof.daemon.stream;
 
 import java.util.ArrayDeque;
 import java.util.function.LongSupplier;
-import org.hopproof.verifier.WaitLimit;
+import org.hopproof.verifier.evaluation.WaitLimit;
 
 /*
  * A session is in up to two rings, and takes one turn whenever it reaches the head of one:

@@ -8,7 +8,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.hopproof.verifier.VerifierSession;
-import org.hopproof.verifier.WaitLimit;
+import org.hopproof.verifier.evaluation.WaitLimit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;

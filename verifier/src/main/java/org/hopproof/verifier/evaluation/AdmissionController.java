@@ -4,7 +4,6 @@ import it.unimi.dsi.fastutil.longs.LongArrayFIFOQueue;
 import java.util.ArrayDeque;
 import java.util.IdentityHashMap;
 import java.util.function.IntConsumer;
-import org.hopproof.verifier.WaitLimit;
 
 /**
  * Decides whether a request that the cache cannot decide sends its questions now, waits, or is refused. It reads no

@@ -1,4 +1,4 @@
-package org.hopproof.verifier;
+package org.hopproof.verifier.evaluation;
 
 /**
  * How long an update may wait in a queue before its verification begins. It reads no clock. Not thread-safe.
@@ -24,7 +24,7 @@ public final class WaitLimit {
         long declineMillis = isOverloaded
                 ? Math.min((OVERLOAD_ROUND_COUNT - 1L) * givenMillis, (nowMillis - firstRefusalMillis) / 2)
                 : 0;
-        return (int) Math.max(MIN_ROUND_MILLIS, VerifierSession.TIME_LIMIT_MILLIS - givenMillis - declineMillis);
+        return (int) Math.max(MIN_ROUND_MILLIS, Pipeline.TIME_LIMIT_MILLIS - givenMillis - declineMillis);
     }
 
     public void recordRefusal(long nowMillis) {
