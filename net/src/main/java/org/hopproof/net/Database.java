@@ -128,6 +128,21 @@ public final class Database implements Closeable {
                 && ENVIRONMENT_ERRORS.contains(SQLiteErrorCode.getErrorCode(cause.getErrorCode() & 0xFF));
     }
 
+    /** Returns whether {@code failure} comes from the file's content. */
+    public static boolean isCorruption(IOException failure) {
+        return failure.getCause() instanceof BadInputException
+                || (failure.getCause() instanceof SQLException && !isEnvironmentFailure(failure));
+    }
+
+    /** Reads the whole file, and fails with a {@linkplain #isCorruption corruption} if its structure is damaged. */
+    public void checkIntegrity() throws IOException {
+        String result =
+                queryRows("PRAGMA quick_check(1)", row -> row.getString(1)).get(0);
+        if (!result.equals("ok")) {
+            throw createFailure(new BadInputException(result));
+        }
+    }
+
     private IOException createFailure(Exception cause) {
         return new IOException(file + ": " + cause.getMessage(), cause);
     }

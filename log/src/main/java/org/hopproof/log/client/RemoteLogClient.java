@@ -4,13 +4,16 @@ import io.netty.buffer.ByteBuf;
 import io.netty.channel.EventLoop;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.RejectedExecutionException;
@@ -25,29 +28,37 @@ import org.hopproof.log.directory.Federation;
 import org.hopproof.log.directory.NetworkKeys;
 import org.hopproof.log.directory.Outcome;
 import org.hopproof.log.directory.SigningKey;
+import org.hopproof.log.register.RegisterQuery;
+import org.hopproof.log.register.RegisterRead;
+import org.hopproof.log.register.RegisterSync;
+import org.hopproof.log.register.Transaction;
+import org.hopproof.log.register.TransactionOutcome;
+import org.hopproof.log.wire.DirectoryUpdate;
+import org.hopproof.log.wire.EntryCodec;
 import org.hopproof.log.wire.Method;
 import org.hopproof.log.wire.ReplicaStatus;
 import org.hopproof.log.wire.SessionGrant;
+import org.hopproof.log.wire.SyncRequest;
 import org.hopproof.log.wire.SyncResponse;
 import org.hopproof.net.Binary;
+import org.hopproof.net.Clock;
 import org.hopproof.net.Environment;
 import org.hopproof.net.HostRecord;
 import org.hopproof.net.Identity;
 import org.hopproof.net.Transport;
 import org.hopproof.net.rpc.RpcClient;
 import org.hopproof.net.rpc.RpcException;
-import org.hopproof.net.rpc.RpcServer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A client of the replicas. It stays with one replica, chosen at random so that the hosts spread over all of them, and
- * moves to the next on any failure. Any replica serves both syncs and appends. All state is confined to its one thread.
+ * A client of the replicas. It stays with the replica that its {@link ReplicaSelector} names, and
+ * moves to another on any failure. Any replica serves both syncs and appends. All state is confined to its one thread.
  */
-public final class RemoteLogClient implements LogClient {
-    /** The most commands in one request, and so in one Raft entry. */
+public final class RemoteLogClient implements LogClient, RegisterClient {
+    /** The most commands or transactions in one request. A request is never split between blocks. */
     public static final int MAX_BATCH_COUNT = 1024;
 
-    private static final int TARGET_BATCH_LENGTH = RpcServer.MAX_CLIENT_PAYLOAD_LENGTH / 4;
+    private static final int TARGET_BATCH_LENGTH = 256 << 10;
     private static final int MAX_CONCURRENT_COUNT = 16;
     private static final long READ_TIMEOUT_MILLIS = 6000;
     private static final long APPEND_TIMEOUT_MILLIS = 15_000;
@@ -60,7 +71,12 @@ public final class RemoteLogClient implements LogClient {
     private final Set<Request<?>> pending = ConcurrentHashMap.newKeySet();
     private final SnapshotCheck snapshotCheck = new SnapshotCheck(this::createConnection);
     private final KnownReplicas knownReplicas;
-    private int replicaCursor = ThreadLocalRandom.current().nextInt(1 << 20);
+    private final Clock clock;
+    private final ReplicaSelector selector =
+            new ReplicaSelector(new SplittableRandom(ThreadLocalRandom.current().nextLong()));
+    private final TransactionBatcher batcher =
+            new TransactionBatcher(payload -> callAny(Method.TRANSACT, payload, EntryCodec::readResults));
+    private final Deque<Request<?>> waitingWrites = new ArrayDeque<>();
     private volatile List<Map.Entry<Integer, SigningKey>> signers;
     private int signerCursor;
     private int concurrentCount;
@@ -76,6 +92,7 @@ public final class RemoteLogClient implements LogClient {
         knownReplicas = new KnownReplicas(federation);
         this.identity = identity;
         this.signers = signers;
+        clock = environment.clock();
         transport = new Transport("log-client", 1, environment.interceptor());
         eventLoop = transport.getNextEventLoop();
     }
@@ -91,7 +108,13 @@ public final class RemoteLogClient implements LogClient {
     /** Creates a client that needs no network's key: for a bound host, or for a listed relay, which may only read. */
     public static RemoteLogClient createForBoundHost(
             Federation federation, Identity identity, Environment environment) {
-        return new RemoteLogClient(federation, identity, List.of(Map.entry(0, SigningKey.generate())), environment);
+        return createForWriter(federation, identity, 0, environment);
+    }
+
+    /** Creates a client for a key that the register of {@code asn} lists, such as a recovery key or an invited host's. */
+    public static RemoteLogClient createForWriter(
+            Federation federation, Identity identity, int asn, Environment environment) {
+        return new RemoteLogClient(federation, identity, List.of(Map.entry(asn, SigningKey.generate())), environment);
     }
 
     public static RemoteLogClient createForOperator(
@@ -149,33 +172,66 @@ public final class RemoteLogClient implements LogClient {
     }
 
     @Override
+    public CompletableFuture<TransactionOutcome> submit(Transaction transaction) {
+        return batcher.submitTransaction(transaction);
+    }
+
+    @Override
     public CompletableFuture<Directory> sync(Directory known) {
-        Request<SyncResponse> request =
-                startRequest(Method.SYNC, Binary.encode(known.getHead()::writeTo), SyncResponse::readFrom);
+        return sync(known, List.of()).thenApply(RegisterSync::directory);
+    }
+
+    @Override
+    public CompletableFuture<RegisterSync> sync(Directory known, List<RegisterQuery> queries) {
+        return new RegisterReader(this::sendSync, queries).readRegisters(known);
+    }
+
+    private CompletableFuture<RegisterReader.Synced> sendSync(Directory known, SyncRequest sync) {
+        Request<SyncResponse> request = startRequest(Method.SYNC, sync.toBytes(), SyncResponse::readFrom);
         return request.result.thenComposeAsync(
                 response -> applyResponse(known, response, Objects.requireNonNull(request.server)), eventLoop);
     }
 
-    private CompletableFuture<Directory> applyResponse(Directory known, SyncResponse response, HostRecord server) {
-        if (!response.ancestor().equals(known.getHead())) {
+    private CompletableFuture<RegisterReader.Synced> applyResponse(
+            Directory known, SyncResponse response, HostRecord server) {
+        DirectoryUpdate update = response.update();
+        if (!update.ancestor().equals(known.getHead())) {
             // This replica may lead alone from an old image of its machine, while the others have the log.
-            selectNextReplica();
-            return CompletableFuture.failedFuture(new ForkException(known.getHead(), response.ancestor()));
+            leaveReplica(server);
+            return CompletableFuture.failedFuture(new ForkException(known.getHead(), update.ancestor()));
         }
-        Directory directory = response.applyTo(known);
+        Directory directory = update.applyTo(known);
+        boolean isReadable = response.reads().values().stream().noneMatch(RegisterRead.Unreadable.class::isInstance);
         return snapshotCheck
-                .checkDirectory(directory, server, response.snapshot().length > 0, knownReplicas.getReplicas())
+                .checkDirectory(directory, server, update.snapshot().length > 0, knownReplicas.getReplicas())
                 .whenComplete((ignored, failure) -> {
-                    if (failure != null) {
-                        selectNextReplica();
+                    if (failure == null && isReadable) {
+                        selector.recordSuccess();
+                        probeFirstChoice();
+                    } else {
+                        leaveReplica(server);
                     }
                 })
                 .thenCompose(ignored -> updateReplicas(directory, server))
-                .thenApply(ignored -> directory);
+                .thenApply(ignored -> new RegisterReader.Synced(directory, response));
     }
 
-    private void selectNextReplica() {
-        replicaCursor = (replicaCursor + 1) & Integer.MAX_VALUE;
+    private void leaveReplica(HostRecord failed) {
+        selector.recordFailure(failed, knownReplicas.getReplicas(), clock.getMonotonicNanos());
+    }
+
+    private void probeFirstChoice() {
+        HostRecord first = selector.takeDueProbe(knownReplicas.getReplicas(), clock.getMonotonicNanos());
+        if (first != null) {
+            ReplicaStatus.fetchFrom(getConnection(first))
+                    .thenAcceptAsync(
+                            status -> {
+                                if (status.isReady()) {
+                                    selector.recordReady(first);
+                                }
+                            },
+                            eventLoop);
+        }
     }
 
     /** During a replacement, asks {@code server} whether it is complete. A failure only defers that to the next sync. */
@@ -255,38 +311,44 @@ public final class RemoteLogClient implements LogClient {
             this.reader = reader;
         }
 
+        private boolean isWrite() {
+            return method == Method.APPEND || method == Method.TRANSACT;
+        }
+
         void sendAttempt() {
-            if (concurrentCount >= MAX_CONCURRENT_COUNT && method == Method.APPEND) {
-                eventLoop.schedule(this::sendAttempt, 5, TimeUnit.MILLISECONDS);
+            if (concurrentCount >= MAX_CONCURRENT_COUNT && isWrite()) {
+                waitingWrites.add(this);
                 return;
             }
-            int cursor = replicaCursor;
             concurrentCount++;
-            List<HostRecord> replicas = knownReplicas.getReplicas();
-            server = replicas.get(cursor % replicas.size());
-            getConnection(server).call(method, payload, reader).whenComplete((value, failure) -> {
+            HostRecord selected = selector.selectReplica(knownReplicas.getReplicas());
+            server = selected;
+            getConnection(selected).call(method, payload, reader).whenComplete((value, failure) -> {
                 concurrentCount--;
                 if (failure == null) {
                     result.complete(value);
                 } else {
-                    handleFailure(cursor, RpcException.from(failure));
+                    handleFailure(selected, RpcException.from(failure));
+                }
+                if (!waitingWrites.isEmpty() && concurrentCount < MAX_CONCURRENT_COUNT && !eventLoop.isShuttingDown()) {
+                    waitingWrites.remove().sendAttempt();
                 }
             });
         }
 
-        private void handleFailure(int cursor, RpcException failure) {
+        private void handleFailure(HostRecord failed, RpcException failure) {
             failureCount++;
             if (failure.getCode() == RpcException.Code.NOT_FOUND) {
-                replicasWithoutBlock.add(Objects.requireNonNull(server));
+                replicasWithoutBlock.add(failed);
             }
-            if ((failure.getCode() == RpcException.Code.UNAVAILABLE || failure.getCode() == RpcException.Code.NOT_FOUND)
-                    && cursor == replicaCursor) {
-                selectNextReplica();
+            if (failure.getCode() == RpcException.Code.UNAVAILABLE
+                    || failure.getCode() == RpcException.Code.NOT_FOUND) {
+                leaveReplica(failed);
             } else if (failure.getCode() == RpcException.Code.DENIED) {
                 signerCursor = (signerCursor + 1) % signers.size();
                 denialCount++;
             }
-            long timeoutMillis = method == Method.APPEND ? APPEND_TIMEOUT_MILLIS : READ_TIMEOUT_MILLIS;
+            long timeoutMillis = isWrite() ? APPEND_TIMEOUT_MILLIS : READ_TIMEOUT_MILLIS;
             boolean isEachReplicaTried =
                     failureCount >= knownReplicas.getReplicas().size();
             if (failure.getCode() == RpcException.Code.MALFORMED || denialCount >= signers.size()) {

@@ -6,6 +6,7 @@ import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.IntStream;
 import org.hopproof.core.BadInputException;
 import org.hopproof.net.Address;
 import org.hopproof.net.Binary;
@@ -282,6 +283,14 @@ public final class Directory {
     /** Returns the number of relay indices, those of removed relays included. */
     public int getRelayCount() {
         return relays.getSize();
+    }
+
+    /** Takes time linear in the number of relays. */
+    public int countSharedRelays() {
+        return (int) IntStream.range(0, relays.getSize())
+                .mapToObj(this::findRelay)
+                .filter(relay -> relay != null && relay.isShared())
+                .count();
     }
 
     /** Returns a relay, or null if it was removed or {@code relayIndex} is out of range. */

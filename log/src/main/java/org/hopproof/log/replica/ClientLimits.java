@@ -7,9 +7,11 @@ import org.hopproof.core.path.Asn;
 import org.hopproof.log.client.RemoteLogClient;
 import org.hopproof.log.directory.Command;
 import org.hopproof.log.directory.Outcome;
+import org.hopproof.log.register.Transaction;
 import org.hopproof.net.Clock;
 import org.hopproof.net.RateLimiter;
 import org.hopproof.net.rpc.RpcException;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One replica's limits on what a member may use. A client is charged to an account: the ASN that signed its grant, or
@@ -26,12 +28,27 @@ final class ClientLimits {
     private static final int READS_PER_SECOND = 1000;
     private static final int BYTES_PER_READ = 32 << 10;
 
+    static final int WRITE_BURST_COUNT = 1000;
+    static final int WRITE_BURST_KIB = 32 << 10;
+    private static final int WRITES_PER_SECOND = 50;
+    private static final int WRITE_KIB_PER_SECOND = 1024;
+    private static final int MAX_QUEUED_BYTE_COUNT = 32 << 20;
+
+    /** An account may queue this much although the queue is full, so that other members cannot lock it out. */
+    private static final int RESERVED_BYTE_COUNT = 128 << 10;
+
+    private final RateLimiter writes;
+    private final RateLimiter writtenKibibytes;
+    private final Int2IntOpenHashMap queuedByteCounts = new Int2IntOpenHashMap();
+    private long totalQueuedByteCount;
     private final RateLimiter appliedCommands;
     private final RateLimiter ineffectiveCommands;
     private final RateLimiter reads;
     private final Int2IntOpenHashMap connectionCounts = new Int2IntOpenHashMap();
 
     ClientLimits(Clock clock) {
+        writes = new RateLimiter(clock::getMonotonicNanos, WRITES_PER_SECOND, WRITE_BURST_COUNT);
+        writtenKibibytes = new RateLimiter(clock::getMonotonicNanos, WRITE_KIB_PER_SECOND, WRITE_BURST_KIB);
         appliedCommands = new RateLimiter(clock::getMonotonicNanos, COMMANDS_PER_SECOND, COMMAND_BURST_COUNT);
         ineffectiveCommands = new RateLimiter(
                 clock::getMonotonicNanos, INEFFECTIVE_COMMANDS_PER_SECOND, 4 * RemoteLogClient.MAX_BATCH_COUNT);
@@ -49,6 +66,46 @@ final class ClientLimits {
         connectionCounts.addTo(account, -1);
     }
 
+    synchronized void addQueuedBytes(int account, int byteCount) {
+        if (totalQueuedByteCount + byteCount > MAX_QUEUED_BYTE_COUNT
+                && queuedByteCounts.get(account) + byteCount > RESERVED_BYTE_COUNT) {
+            throw createOverloaded("its queue of commands is full");
+        }
+        queuedByteCounts.addTo(account, byteCount);
+        totalQueuedByteCount += byteCount;
+    }
+
+    synchronized void removeQueuedBytes(int account, int byteCount) {
+        queuedByteCounts.addTo(account, -byteCount);
+        totalQueuedByteCount -= byteCount;
+    }
+
+    /** Charges the transaction's network and returns null, or returns the limit that the network has reached. */
+    synchronized @Nullable String admitTransaction(Transaction transaction) {
+        int asn = transaction.asn();
+        if (writes.isExhausted(asn)) {
+            return Asn.format(asn) + " exceeds " + WRITES_PER_SECOND + " writes of its register per second";
+        }
+        if (writtenKibibytes.isExhausted(asn)) {
+            return Asn.format(asn) + " exceeds " + WRITE_KIB_PER_SECOND + " KiB per second in writes of its register";
+        }
+        if (!transaction.commands().isEmpty() && appliedCommands.isExhausted(asn)) {
+            return describeCommandLimit(asn);
+        }
+        writes.takeTokens(asn, 1);
+        writtenKibibytes.takeTokens(asn, transaction.ciphertext().length >> 10);
+        appliedCommands.takeTokens(asn, transaction.commands().size());
+        return null;
+    }
+
+    private static String describeCommandLimit(int asn) {
+        return Asn.format(asn) + " exceeds " + COMMANDS_PER_SECOND + " commands per second";
+    }
+
+    void chargeIneffective(int account, int count) {
+        ineffectiveCommands.takeTokens(account, count);
+    }
+
     void checkRead(int account) {
         if (account != OPERATOR_ACCOUNT && reads.isExhausted(account)) {
             throw createOverloaded("this member exceeds the limit on reads");
@@ -57,6 +114,11 @@ final class ClientLimits {
 
     void chargeRead(int account, int byteCount) {
         reads.takeTokens(account, 1 + byteCount / BYTES_PER_READ);
+    }
+
+    /** Charges for the length of a read's request, in addition to {@link #chargeRead}. */
+    void chargeRequest(int account, int byteCount) {
+        reads.takeTokens(account, byteCount / BYTES_PER_READ);
     }
 
     void checkCommands(int account, List<Command> commands) {
@@ -69,7 +131,7 @@ final class ClientLimits {
         for (Command command : commands) {
             int asn = command.operation().getSignerAsn();
             if (asn != 0 && appliedCommands.isExhausted(asn)) {
-                throw createOverloaded(Asn.format(asn) + " exceeds " + COMMANDS_PER_SECOND + " commands per second");
+                throw createOverloaded(describeCommandLimit(asn));
             }
         }
     }
@@ -87,8 +149,7 @@ final class ClientLimits {
                 ineffectiveCount++;
             }
         }
-        ineffectiveCommands.takeTokens(
-                account, ineffectiveCount / Math.max(1, hostedCount / RemoteLogClient.MAX_BATCH_COUNT));
+        chargeIneffective(account, ineffectiveCount / Math.max(1, hostedCount / RemoteLogClient.MAX_BATCH_COUNT));
     }
 
     private static CompletionException createOverloaded(String message) {

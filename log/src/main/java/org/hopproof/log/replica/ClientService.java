@@ -3,57 +3,58 @@ package org.hopproof.log.replica;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.io.IOException;
-import java.util.List;
+import java.util.HashMap;
+import java.util.Iterator;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Supplier;
-import org.hopproof.core.BadInputException;
 import org.hopproof.core.path.Asn;
-import org.hopproof.log.client.RemoteLogClient;
-import org.hopproof.log.directory.ChainHead;
-import org.hopproof.log.directory.Command;
 import org.hopproof.log.directory.Directory;
-import org.hopproof.log.directory.Outcome;
-import org.hopproof.log.directory.VerifiedBatch;
+import org.hopproof.log.register.CiphertextHash;
+import org.hopproof.log.register.LogState;
+import org.hopproof.log.register.RegisterQuery;
+import org.hopproof.log.register.RegisterRead;
+import org.hopproof.log.storage.CiphertextStore;
 import org.hopproof.log.wire.SessionGrant;
+import org.hopproof.log.wire.SyncRequest;
+import org.hopproof.log.wire.SyncResponse;
 import org.hopproof.net.Binary;
 import org.hopproof.net.Clock;
 import org.hopproof.net.Fingerprint;
 import org.hopproof.net.MetricSet;
 import org.hopproof.net.rpc.RpcException;
-import org.jspecify.annotations.Nullable;
 
-/**
- * Serves hosts and the federation operator. The replica that receives a command verifies its signature and forwards it
- * to the leader, so each signature is verified once and that work is spread over the replicas. Thread-safe.
- */
+/** Authorizes hosts, relays and the federation operator, and serves their reads. Thread-safe. */
 final class ClientService {
-    private static final int MAX_QUEUED_BYTE_COUNT = 32 << 20;
+    /** A response ends after this many bytes of ciphertexts, and the client asks for the rest. */
+    private static final int TARGET_READ_LENGTH = 8 << 20;
 
     /** Who is on a connection: the TLS key, the verified grant for it, and its account in {@link ClientLimits}. */
     record Client(Fingerprint key, SessionGrant grant, int account) {}
 
-    private final Consensus consensus;
+    final ClientLimits limits;
+
     private final DirectoryFeed feed;
+    private final CiphertextStore ciphertexts;
     private final ReadBarrier barrier;
-    private final Executor verifier;
-    private final ClientLimits limits;
-    private final Semaphore queuedBytes = new Semaphore(MAX_QUEUED_BYTE_COUNT);
+    private final Executor ciphertextReader;
     private final LongAdder sessionCount = new LongAdder();
     private final LongAdder servedSyncCount = new LongAdder();
     private final LongAdder failedSyncCount = new LongAdder();
-    private final LongAdder acceptedCommandCount = new LongAdder();
-    private final LongAdder rejectedCommandCount = new LongAdder();
-
-    /** {@code reader} builds sync responses; {@code verifier} is separate, so that appends never delay a sync. */
-    ClientService(Consensus consensus, DirectoryFeed feed, Executor reader, Executor verifier, Clock clock) {
-        this.consensus = consensus;
+    /** {@code reader} builds sync responses; {@code ciphertextReader} is separate, because it waits for the disk. */
+    ClientService(
+            Consensus consensus,
+            DirectoryFeed feed,
+            CiphertextStore ciphertexts,
+            Executor reader,
+            Executor ciphertextReader,
+            Clock clock) {
         this.feed = feed;
-        this.verifier = verifier;
+        this.ciphertexts = ciphertexts;
+        this.ciphertextReader = ciphertextReader;
         barrier = new ReadBarrier(consensus, feed, reader);
         limits = new ClientLimits(clock);
     }
@@ -86,11 +87,6 @@ final class ClientService {
                 "Syncs, by result.",
                 "result",
                 Map.of("served", servedSyncCount, "failed", failedSyncCount));
-        metrics.addCounter(
-                "replica_commands",
-                "Commands that this replica received, by result.",
-                "result",
-                Map.of("accepted", acceptedCommandCount, "rejected", rejectedCommandCount));
     }
 
     /** A relay, or a bound host whose grant is out of date, gets an account in the range of reserved and private ASNs. */
@@ -99,7 +95,7 @@ final class ClientService {
         if (grant.isFromOperator(directory.getFederation())) {
             return ClientLimits.OPERATOR_ACCOUNT;
         }
-        if (grant.isFromMember(directory)) {
+        if (isMemberSession(key, grant)) {
             return grant.asn();
         }
         int hostIndex = directory.findHostIndex(key);
@@ -107,7 +103,7 @@ final class ClientService {
     }
 
     /** Refuses only on a current directory, since this replica may not yet have applied the client's admission. */
-    private CompletableFuture<Void> authorizeKey(Fingerprint key, SessionGrant grant) {
+    CompletableFuture<Void> authorizeKey(Fingerprint key, SessionGrant grant) {
         return isAuthorized(key, grant) ? CompletableFuture.completedFuture(null) : authorizeWhenCurrent(key, grant);
     }
 
@@ -126,14 +122,25 @@ final class ClientService {
         return canAppend(key, grant) || feed.getDirectory().findRelayIndex(key) >= 0;
     }
 
-    private boolean canAppend(Fingerprint key, SessionGrant grant) {
+    boolean canAppend(Fingerprint key, SessionGrant grant) {
         Directory directory = feed.getDirectory();
         return grant.isFromOperator(directory.getFederation())
-                || grant.isFromMember(directory)
+                || isMemberSession(key, grant)
                 || countHostedNetworks(key) > 0;
     }
 
-    private int countHostedNetworks(Fingerprint key) {
+    /** A recovery key or an invited host has no signing key, so its grant only names the register that lists it. */
+    private boolean isMemberSession(Fingerprint key, SessionGrant grant) {
+        LogState state = feed.getState();
+        return grant.isFromMember(state.directory()) || state.isListedWriter(grant.asn(), key);
+    }
+
+    /** Completes when the feed holds everything that was acknowledged before this call. */
+    CompletableFuture<Void> waitUntilCurrent() {
+        return barrier.waitUntilCurrent();
+    }
+
+    int countHostedNetworks(Fingerprint key) {
         Directory directory = feed.getDirectory();
         int hostIndex = directory.findHostIndex(key);
         return hostIndex < 0 ? 0 : directory.getHostedCount(hostIndex);
@@ -148,13 +155,18 @@ final class ClientService {
                         limits.chargeRead(client.account(), response == null ? 0 : response.readableBytes()));
     }
 
+    /** A request with queries follows a private write, so the metrics do not count it. */
     CompletableFuture<ByteBuf> serveSync(Client client, byte[] payload) {
-        ChainHead known = Binary.decode(payload, ChainHead::readFrom);
-        return serveRead(
-                        client,
-                        () -> authorizeWhenCurrent(client.key(), client.grant())
-                                .thenApply(ignored -> encodeChanges(known)))
-                .whenComplete((response, failure) -> (failure == null ? servedSyncCount : failedSyncCount).increment());
+        return serveRead(client, () -> {
+            limits.chargeRequest(client.account(), payload.length);
+            SyncRequest request = SyncRequest.fromBytes(payload);
+            CompletableFuture<Void> current = authorizeWhenCurrent(client.key(), client.grant());
+            return request.queries().isEmpty()
+                    ? current.thenApply(ignored -> createResponse(client, request))
+                            .whenComplete((response, failure) ->
+                                    (failure == null ? servedSyncCount : failedSyncCount).increment())
+                    : current.thenApplyAsync(ignored -> createResponse(client, request), ciphertextReader);
+        });
     }
 
     /** A height that another replica has served is committed, so the read barrier waits for it. */
@@ -172,58 +184,30 @@ final class ClientService {
                 }));
     }
 
-    private ByteBuf encodeChanges(ChainHead known) {
+    private ByteBuf createResponse(Client client, SyncRequest request) {
+        DirectoryFeed.Read read;
         try {
-            return feed.createResponse(known.height()).toBuffer();
+            read = feed.readChanges(request.knownHeight());
         } catch (IOException e) {
             throw new CompletionException(e);
         }
-    }
-
-    CompletableFuture<List<Outcome>> appendCommands(Client client, byte[] payload) throws RpcException {
-        if (consensus.findLeader() == null) {
-            throw RpcException.createUnavailable("it is recovering or knows no leader");
+        CiphertextHash digest = request.registerDigest();
+        boolean isDigestEqual =
+                digest == null || digest.equals(read.state().registers().getDigest(client.key()));
+        Map<Integer, RegisterRead> reads = new HashMap<>();
+        Iterator<RegisterQuery> queries = request.queries().iterator();
+        for (int length = 0; length < TARGET_READ_LENGTH && queries.hasNext(); ) {
+            RegisterQuery query = queries.next();
+            RegisterRead change = read.state()
+                    .readRegister(
+                            client.key(),
+                            query,
+                            register -> ciphertexts.findCiphertext(register.asn(), register.hash()));
+            if (change != null) {
+                reads.put(query.asn(), change);
+                length += change instanceof RegisterRead.Present present ? present.ciphertext().length : 0;
+            }
         }
-        if (!queuedBytes.tryAcquire(payload.length)) {
-            throw new RpcException(RpcException.Code.OVERLOADED, "its queue of commands is full");
-        }
-        return authorizeKey(client.key(), client.grant())
-                .thenApplyAsync(ignored -> decodeAndVerifyCommands(client, payload), verifier)
-                .thenCompose(batch -> proposeCommands(client, batch))
-                .whenComplete((outcomes, failure) -> queuedBytes.release(payload.length));
-    }
-
-    private VerifiedBatch decodeAndVerifyCommands(Client client, byte[] payload) {
-        if (!canAppend(client.key(), client.grant())) {
-            throw new CompletionException(new RpcException(RpcException.Code.DENIED, "this key may only read the log"));
-        }
-        List<Command> commands = DirectoryStateMachine.decodeEntry(payload);
-        if (commands.size() > RemoteLogClient.MAX_BATCH_COUNT) {
-            throw new BadInputException(commands.size() + " commands in one request exceed the limit of "
-                    + RemoteLogClient.MAX_BATCH_COUNT);
-        }
-        limits.checkCommands(client.account(), commands);
-        return VerifiedBatch.verifyCommands(
-                feed.getDirectory().getFederation(), commands, command -> findRefusal(client, command));
-    }
-
-    private static @Nullable String findRefusal(Client client, Command command) {
-        return client.account() == ClientLimits.OPERATOR_ACCOUNT
-                        || command.operation().isPermittedFrom(client.key())
-                ? null
-                : "a binding or a route must be sent by the host that it names";
-    }
-
-    private CompletableFuture<List<Outcome>> proposeCommands(Client client, VerifiedBatch batch) {
-        List<Command> validCommands = batch.getValidCommands();
-        CompletableFuture<List<Outcome>> executed = validCommands.isEmpty()
-                ? CompletableFuture.completedFuture(List.of())
-                : consensus.proposeCommands(DirectoryStateMachine.encodeEntry(validCommands));
-        return executed.thenApply(batch::mergeOutcomes).thenApply(outcomes -> {
-            limits.chargeCommands(client.account(), countHostedNetworks(client.key()), batch.getCommands(), outcomes);
-            outcomes.forEach(
-                    outcome -> (outcome.isAccepted() ? acceptedCommandCount : rejectedCommandCount).increment());
-            return outcomes;
-        });
+        return new SyncResponse(read.update(), isDigestEqual && !queries.hasNext(), reads).toBuffer();
     }
 }

@@ -6,7 +6,6 @@ import io.microraft.RaftEndpoint;
 import io.microraft.RaftNode;
 import io.microraft.RaftNodeStatus;
 import io.microraft.model.message.AppendEntriesRequest;
-import io.microraft.model.message.InstallSnapshotRequest;
 import io.microraft.model.message.RaftMessage;
 import io.microraft.model.message.VoteRequest;
 import io.microraft.report.RaftNodeReport;
@@ -25,7 +24,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.function.Supplier;
-import org.hopproof.log.directory.Outcome;
+import org.hopproof.log.register.LogRequest;
 import org.hopproof.log.storage.Peer;
 import org.hopproof.log.storage.RaftCodec;
 import org.hopproof.log.storage.RaftFile;
@@ -56,9 +55,9 @@ final class Consensus implements Transport, AutoCloseable {
 
     private final Peer self;
     private final RaftFile file;
-    private final DirectoryStateMachine stateMachine;
+    private final LogStateMachine stateMachine;
     private final PeerConnections peers;
-    private final HistoryFetcher historyFetcher;
+    private final SnapshotGate snapshotGate;
     private final CompletableFuture<Void> stopped;
     private final RaftThread thread;
     private final VoteFence fence = new VoteFence();
@@ -74,17 +73,19 @@ final class Consensus implements Transport, AutoCloseable {
     Consensus(
             HostRecord self,
             RaftFile file,
-            DirectoryStateMachine stateMachine,
+            LogStateMachine stateMachine,
             PeerConnections peers,
             HistoryFetcher historyFetcher,
+            CiphertextFetcher ciphertextFetcher,
             CompletableFuture<Void> stopped) {
         this.self = new Peer(self);
         this.file = file;
         this.stateMachine = stateMachine;
         this.peers = peers;
-        this.historyFetcher = historyFetcher;
+
         this.stopped = stopped;
         thread = new RaftThread(this::reportFailure);
+        snapshotGate = new SnapshotGate(historyFetcher, ciphertextFetcher, thread::execute, this::reportFailure);
         catchUp = new CatchUp(file);
         stopped.exceptionally(failure -> {
             file.rejectWrites(failure);
@@ -214,15 +215,16 @@ final class Consensus implements Transport, AutoCloseable {
                             file.getTerm(), envelope.message().getTerm())) {
                 stopAfterForcedRecovery(sender);
             } else if (active != null && !isFenced) {
-                deliverMessage(active, catchUp.filterReceived(envelope.message()), sender);
+                deliverMessage(active, envelope.message(), sender);
             }
         });
         return fence.getToken();
     }
 
-    private void deliverMessage(RaftNode active, RaftMessage message, HostRecord sender) {
+    private void deliverMessage(RaftNode active, RaftMessage received, HostRecord sender) {
+        RaftMessage message = catchUp.filterReceived(received);
         matchSearch.recordResponse(message);
-        if (fetchHistory(message, sender)) {
+        if (snapshotGate.admitMessage(message, sender, () -> deliverMessage(active, received, sender))) {
             electionFilter.filterMessage(active, message).forEach(active::handle);
         }
     }
@@ -247,20 +249,6 @@ final class Consensus implements Transport, AutoCloseable {
             }
             stopped.completeExceptionally(cause);
         });
-    }
-
-    /**
-     * Returns whether the history is ready for {@code message}; Raft sends a dropped snapshot again. It blocks the Raft
-     * thread of a follower that is far behind, because a message that announces a newer snapshot would void this one.
-     */
-    private boolean fetchHistory(RaftMessage message, HostRecord sender) {
-        try {
-            return !(message instanceof InstallSnapshotRequest request)
-                    || request.getSnapshotChunk() == null
-                    || historyFetcher.fetchSnapshotHistory(request.getSnapshotChunk(), sender);
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
     }
 
     /** Raft cannot replace entries that this replica knows as committed, so it must adopt the forced log at a start. */
@@ -331,28 +319,21 @@ final class Consensus implements Transport, AutoCloseable {
         return true;
     }
 
-    /** Replicates encoded, verified commands. Fails unless this replica is the leader. */
-    CompletableFuture<List<Outcome>> replicateCommands(byte[] commands) {
-        return callNode(active -> active.<List<Outcome>>replicate(commands))
+    /** Replicates an encoded entry. Fails unless this replica is the leader. */
+    CompletableFuture<List<LogRequest.Result>> replicateEntry(byte[] entry) {
+        return callNode(active -> active.<List<LogRequest.Result>>replicate(entry))
                 .orTimeout(COMMIT_TIMEOUT_SECONDS, TimeUnit.SECONDS);
     }
 
-    /** Returns the height after a majority has confirmed that this replica is the leader. */
-    CompletableFuture<Long> queryHeight() {
+    /** Returns the applied index after a majority has confirmed that this replica is the leader. */
+    CompletableFuture<Long> queryIndex() {
         return callNode(active -> active.<Long>query(
-                DirectoryStateMachine.Query.HEIGHT, QueryPolicy.LINEARIZABLE, Optional.empty(), Optional.empty()));
+                LogStateMachine.Query.APPLIED_INDEX, QueryPolicy.LINEARIZABLE, Optional.empty(), Optional.empty()));
     }
 
-    /** Like {@link #replicateCommands}, but through the leader, wherever it is. */
-    CompletableFuture<List<Outcome>> proposeCommands(byte[] commands) {
-        return isLeader()
-                ? replicateCommands(commands)
-                : callLeader(Method.PROPOSE, commands, input -> Binary.readList(input, Outcome::readFrom));
-    }
-
-    /** Like {@link #queryHeight}, but through the leader, wherever it is. */
-    CompletableFuture<Long> readLeaderHeight() {
-        return isLeader() ? queryHeight() : callLeader(Method.READ_HEIGHT, new byte[0], ByteBuf::readLong);
+    /** Like {@link #queryIndex}, but through the leader, wherever it is. */
+    CompletableFuture<Long> readLeaderIndex() {
+        return isLeader() ? queryIndex() : callLeader(Method.READ_INDEX, new byte[0], ByteBuf::readLong);
     }
 
     private <T> CompletableFuture<T> callNode(Function<RaftNode, CompletableFuture<Ordered<T>>> call) {
@@ -368,20 +349,25 @@ final class Consensus implements Transport, AutoCloseable {
                         : CompletableFuture.completedFuture(ordered.getResult()));
     }
 
-    private <T> CompletableFuture<T> callLeader(Method method, byte[] payload, Function<ByteBuf, T> reader) {
+    /** Any failure but the leader's rate limit is {@code UNAVAILABLE}, so that the client tries another replica. */
+    <T> CompletableFuture<T> callLeader(Method method, byte[] payload, Function<ByteBuf, T> reader) {
         HostRecord leader = findLeader();
         if (leader == null) {
             return CompletableFuture.failedFuture(
                     RpcException.createUnavailable(findNode() == null ? "it is recovering" : "it knows no leader"));
         }
-        return peers.getConnection(leader)
-                .call(method, payload, reader)
-                .exceptionallyCompose(failure -> CompletableFuture.failedFuture(RpcException.createUnavailable(
-                        "its leader: " + RpcException.from(failure).getMessage())));
+        return peers.getConnection(leader).call(method, payload, reader).exceptionallyCompose(failure -> {
+            RpcException cause = RpcException.from(failure);
+            return CompletableFuture.failedFuture(
+                    cause.getCode() == RpcException.Code.OVERLOADED
+                            ? cause
+                            : RpcException.createUnavailable("its leader: " + cause.getMessage()));
+        });
     }
 
     @Override
     public void close() {
         thread.close();
+        snapshotGate.close();
     }
 }

@@ -7,13 +7,15 @@ import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import org.hopproof.log.directory.Federation;
+import org.hopproof.log.storage.CiphertextStore;
 import org.hopproof.log.storage.DiskMarker;
 import org.hopproof.log.storage.HistoryFile;
 import org.hopproof.log.storage.RaftFile;
 import org.hopproof.net.DurableFiles;
 
 /** A replica's files, locked against a second process. */
-record DataDirectory(FileChannel lock, RaftFile raftFile, HistoryFile history) implements Closeable {
+record DataDirectory(FileChannel lock, RaftFile raftFile, HistoryFile history, CiphertextStore ciphertexts)
+        implements Closeable {
     /** Opens the files for an operator's command. What it writes never counts as known to be current. */
     static DataDirectory openOffline(Path path, Federation federation) throws IOException {
         return open(path, federation, RaftFile.Syncer.FDATASYNC, DiskMarker.createDisabled());
@@ -29,7 +31,10 @@ record DataDirectory(FileChannel lock, RaftFile raftFile, HistoryFile history) i
                 throw new IOException(path + " is in use by a running replica; stop it first");
             }
             return new DataDirectory(
-                    lock, new RaftFile(path, syncer, marker), new HistoryFile(path, federation.publicKey()));
+                    lock,
+                    new RaftFile(path, syncer, marker),
+                    new HistoryFile(path, federation.publicKey()),
+                    new CiphertextStore(path));
         } catch (IOException | RuntimeException e) {
             lock.close();
             throw e;
@@ -47,7 +52,8 @@ record DataDirectory(FileChannel lock, RaftFile raftFile, HistoryFile history) i
     @Override
     public void close() throws IOException {
         try (lock;
-                history) {
+                history;
+                ciphertexts) {
             raftFile.close();
         }
     }

@@ -1,7 +1,7 @@
 package org.hopproof.log.replica;
 
+import io.netty.buffer.Unpooled;
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -10,76 +10,86 @@ import org.hopproof.log.directory.Block;
 import org.hopproof.log.directory.ChainHead;
 import org.hopproof.log.directory.Directory;
 import org.hopproof.log.directory.StateHasher;
+import org.hopproof.log.register.LogState;
+import org.hopproof.log.register.RegisterTable;
 import org.hopproof.log.storage.HistoryFile;
-import org.hopproof.log.wire.SyncResponse;
+import org.hopproof.log.wire.DirectoryUpdate;
 import org.hopproof.net.Binary;
 import org.hopproof.net.rpc.RpcException;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A replica's current directory, with the recent deltas and one snapshot already encoded, so that serving a sync
- * encodes and copies nothing. One thread publishes; any thread reads.
+ * A replica's current state, with the recent deltas and one snapshot already encoded, so that serving a sync takes no
+ * lock, and no work for each block. One thread publishes; any thread reads.
  */
 final class DirectoryFeed {
-    private static final long MAX_RECENT_BYTE_COUNT = 16L << 20;
-    private static final int MAX_RECENT_COUNT = 16_384;
+    private static final int MAX_DIGEST_COUNT = 16_384;
     private static final int SNAPSHOT_BYTES_PER_ASN = 160;
-    private static final byte[] NO_SNAPSHOT = {};
 
-    /** {@code startOffset} is the total length of all earlier deltas. */
-    private record RecentDelta(ChainHead previous, long startOffset, byte[] encoded) {}
+    /** {@code update} leads to the directory of {@code state}. */
+    record Read(LogState state, DirectoryUpdate update) {}
+
+    private record View(long appliedIndex, LogState state, RecentDeltas deltas) {
+        @Nullable
+        DirectoryUpdate findUpdate(long height, long maxBytesPerAsn) {
+            return deltas.findUpdate(height, maxBytesPerAsn * state.directory().getSize());
+        }
+    }
 
     private record Snapshot(long height, byte[] encoded) {}
 
     private final HistoryFile history;
     private final Object snapshotLock = new Object();
-    private final NavigableMap<Long, RecentDelta> recentByPreviousHeight = new TreeMap<>();
-    private final NavigableMap<Long, CompletableFuture<Void>> waitersByHeight = new TreeMap<>();
+    private final NavigableMap<Long, CompletableFuture<Void>> waitersByIndex = new TreeMap<>();
     private final NavigableMap<Long, byte[]> digestsByHeight = new TreeMap<>();
     private final StateHasher hasher = new StateHasher();
-    private volatile Directory directory;
-    private long endOffset;
-    private Snapshot snapshot = new Snapshot(-1, NO_SNAPSHOT);
+    private volatile View view;
+    private Snapshot snapshot = new Snapshot(-1, new byte[0]);
 
     DirectoryFeed(Directory initial, HistoryFile history) {
-        this.directory = initial;
         this.history = history;
+        view = new View(0, new LogState(initial, RegisterTable.EMPTY), RecentDeltas.createEmpty(initial.getHead()));
+    }
+
+    LogState getState() {
+        return view.state();
     }
 
     Directory getDirectory() {
-        return directory;
+        return view.state().directory();
     }
 
-    /** {@code blocks} lead from the current directory to {@code next}. */
-    synchronized void publishBlocks(Directory next, List<Block> blocks) {
-        ChainHead previous = directory.getHead();
-        for (Block block : blocks) {
-            byte[] encoded = Binary.encode(block.toDelta()::writeTo);
-            recentByPreviousHeight.put(previous.height(), new RecentDelta(previous, endOffset, encoded));
-            endOffset += encoded.length;
-            previous = block.head();
-        }
-        while (recentByPreviousHeight.size() > MAX_RECENT_COUNT
-                || endOffset - recentByPreviousHeight.firstEntry().getValue().startOffset() > MAX_RECENT_BYTE_COUNT) {
-            recentByPreviousHeight.pollFirstEntry();
-        }
-        publishDirectory(next);
+    /** Returns the Raft index of the current state. It counts private writes, so no member may learn it. */
+    long getAppliedIndex() {
+        return view.appliedIndex();
     }
 
-    synchronized void publishSnapshot(Directory next) {
-        recentByPreviousHeight.clear();
+    /** {@code blocks}, which may be none, lead from the current directory to that of {@code next}. */
+    synchronized void publishEntries(long appliedIndex, LogState next, List<Block> blocks) {
+        if (!blocks.isEmpty()) {
+            recordDigest(next.directory());
+        }
+        publishView(new View(appliedIndex, next, view.deltas().withBlocks(blocks)));
+    }
+
+    synchronized void publishSnapshot(long appliedIndex, LogState next) {
         digestsByHeight.clear();
-        publishDirectory(next);
+        recordDigest(next.directory());
+        publishView(new View(
+                appliedIndex, next, RecentDeltas.createEmpty(next.directory().getHead())));
     }
 
-    private void publishDirectory(Directory next) {
-        directory = next;
-        digestsByHeight.put(next.getHeight(), hasher.computeDigest(next));
-        if (digestsByHeight.size() > MAX_RECENT_COUNT) {
+    private void recordDigest(Directory directory) {
+        digestsByHeight.put(directory.getHeight(), hasher.computeDigest(directory));
+        if (digestsByHeight.size() > MAX_DIGEST_COUNT) {
             digestsByHeight.pollFirstEntry();
         }
-        while (!waitersByHeight.isEmpty() && waitersByHeight.firstKey() <= next.getHeight()) {
-            waitersByHeight.pollFirstEntry().getValue().complete(null);
+    }
+
+    private void publishView(View next) {
+        view = next;
+        while (!waitersByIndex.isEmpty() && waitersByIndex.firstKey() <= next.appliedIndex()) {
+            waitersByIndex.pollFirstEntry().getValue().complete(null);
         }
     }
 
@@ -88,47 +98,39 @@ final class DirectoryFeed {
         return digestsByHeight.get(height);
     }
 
-    /** Returns a future that completes, with this feed locked, once the directory has reached {@code height}. */
-    synchronized CompletableFuture<Void> waitForHeight(long height) {
-        return directory.getHeight() >= height
+    /** Returns a future that completes, with this feed locked, once the state includes the entry at {@code index}. */
+    synchronized CompletableFuture<Void> waitForIndex(long index) {
+        return view.appliedIndex() >= index
                 ? CompletableFuture.completedFuture(null)
-                : waitersByHeight.computeIfAbsent(height, ignored -> new CompletableFuture<>());
+                : waitersByIndex.computeIfAbsent(index, ignored -> new CompletableFuture<>());
     }
 
     /** May encode a snapshot or read the history, so it must not run on an event loop. */
-    SyncResponse createResponse(long knownHeight) throws IOException {
-        SyncResponse deltas = findResponse(knownHeight, SNAPSHOT_BYTES_PER_ASN);
+    Read readChanges(long knownHeight) throws IOException {
+        View current = view;
+        DirectoryUpdate deltas = current.findUpdate(knownHeight, SNAPSHOT_BYTES_PER_ASN);
         if (deltas != null) {
-            return deltas;
+            return new Read(current.state(), deltas);
         }
         ChainHead ancestor = history.findHead(knownHeight);
         if (ancestor == null) {
             throw RpcException.createUnavailable("its history does not yet reach height " + knownHeight);
         }
         synchronized (snapshotLock) {
-            SyncResponse tail =
-                    snapshot.height() < 0 ? null : findResponse(snapshot.height(), SNAPSHOT_BYTES_PER_ASN / 4);
-            if (tail != null && snapshot.height() >= knownHeight) {
-                return new SyncResponse(ancestor, tail.head(), snapshot.encoded(), tail.deltas());
+            current = view;
+            Directory directory = current.state().directory();
+            DirectoryUpdate tail = current.findUpdate(snapshot.height(), SNAPSHOT_BYTES_PER_ASN / 4);
+            if (tail == null || snapshot.height() < knownHeight) {
+                snapshot = new Snapshot(directory.getHeight(), Binary.encode(directory::writeTo));
+                tail = null;
             }
-            Directory current = directory;
-            snapshot = new Snapshot(current.getHeight(), Binary.encode(current::writeTo));
-            return new SyncResponse(ancestor, current.getHead(), snapshot.encoded(), List.of());
+            return new Read(
+                    current.state(),
+                    new DirectoryUpdate(
+                            ancestor,
+                            directory.getHead(),
+                            snapshot.encoded(),
+                            tail == null ? Unpooled.EMPTY_BUFFER : tail.deltas()));
         }
-    }
-
-    /** Returns the deltas after {@code height}, or null if they are gone or exceed {@code maxBytesPerAsn}. */
-    private synchronized @Nullable SyncResponse findResponse(long height, long maxBytesPerAsn) {
-        ChainHead head = directory.getHead();
-        if (height >= head.height()) {
-            return new SyncResponse(head, head, NO_SNAPSHOT, List.of());
-        }
-        RecentDelta first = recentByPreviousHeight.get(height);
-        if (first == null || endOffset - first.startOffset() > maxBytesPerAsn * directory.getSize()) {
-            return null;
-        }
-        List<byte[]> deltas = new ArrayList<>();
-        recentByPreviousHeight.tailMap(height).values().forEach(delta -> deltas.add(delta.encoded()));
-        return new SyncResponse(first.previous(), head, NO_SNAPSHOT, deltas);
     }
 }

@@ -8,13 +8,15 @@ import org.hopproof.core.BadInputException;
 import org.hopproof.log.directory.Block;
 import org.hopproof.log.directory.Commands;
 import org.hopproof.log.directory.Directory;
-import org.hopproof.log.directory.DirectoryEditor;
 import org.hopproof.log.directory.Federation;
 import org.hopproof.log.directory.SigningKey;
+import org.hopproof.log.register.LogEditor;
+import org.hopproof.log.register.LogState;
 import org.hopproof.log.storage.HistoryFile;
 import org.hopproof.log.storage.RaftFile;
 import org.hopproof.log.storage.RaftImage;
-import org.hopproof.net.Binary;
+import org.hopproof.log.wire.EntryCodec;
+import org.hopproof.log.wire.SnapshotCodec;
 import org.hopproof.net.Identity;
 
 /** Rebuilds the group from one stopped replica's log. Acknowledged entries that this replica lacks are lost. */
@@ -29,12 +31,16 @@ public final class ForcedRecovery {
     private static final long MAX_TERMS_PER_RECOVERY = 5L * MIN_TERM_INCREASE;
 
     /**
-     * The newest state on a disk: {@code base}, followed by the encoded commands of {@code entries}. No replica wrote
+     * The newest state on a disk: {@code base}, followed by the encoded requests of {@code entries}. No replica wrote
      * that state in a term above {@code maxTerm}.
      */
-    private record Continuation(Directory base, List<byte[]> entries, long maxTerm) {}
+    private record Continuation(LogState base, List<byte[]> entries, long maxTerm) {}
 
-    private record Replay(Directory directory, List<Block> blocks) {}
+    private record Replay(LogState state, List<Block> blocks) {
+        Directory getDirectory() {
+            return state.directory();
+        }
+    }
 
     private ForcedRecovery() {}
 
@@ -57,14 +63,14 @@ public final class ForcedRecovery {
             if (image.getVoters().isEmpty() && history.getHeight() == 0) {
                 throw new BadInputException(config.dataDirectory() + " holds no readable log; use another replica");
             }
-            Directory snapshot = image.decodeSnapshot(federation);
-            if (history.contradictsHead(snapshot.getHead())) {
+            LogState snapshot = image.decodeSnapshot(federation);
+            if (history.contradictsHead(snapshot.directory().getHead())) {
                 throw new BadInputException(config.dataDirectory() + ": " + HistoryFile.FILE_NAME + " contradicts "
-                        + RaftFile.FILE_NAME + " at " + snapshot.getHead() + "; use another replica");
+                        + RaftFile.FILE_NAME + " at " + snapshot.directory().getHead() + "; use another replica");
             }
-            Continuation continuation = selectContinuation(snapshot, image, history);
+            Continuation continuation = selectContinuation(snapshot, image, data);
             Replay stored = replayEntries(continuation.base(), continuation.entries());
-            requireNoLaterBlocks(config, history, stored.directory().getHeight());
+            requireNoLaterBlocks(config, history, stored.getDirectory().getHeight());
             long term = continuation.maxTerm()
                     + ThreadLocalRandom.current().nextInt(MIN_TERM_INCREASE, 2 * MIN_TERM_INCREASE);
             if (term > Integer.MAX_VALUE - MIN_TERM_INCREASE) {
@@ -72,42 +78,54 @@ public final class ForcedRecovery {
                         + " is out of range; use a replica with an intact " + RaftFile.FILE_NAME);
             }
             List<byte[]> entries = new ArrayList<>(continuation.entries());
-            entries.add(DirectoryStateMachine.encodeEntry(
-                    Commands.startGeneration(stored.directory(), federationKey, federation.replicas())));
-            Replay forced = replayEntries(stored.directory(), entries.subList(entries.size() - 1, entries.size()));
+            entries.add(EntryCodec.encodeEntry(
+                    Commands.startGeneration(stored.getDirectory(), federationKey, federation.replicas())));
+            Replay forced = replayEntries(stored.state(), entries.subList(entries.size() - 1, entries.size()));
             for (Block block : stored.blocks()) {
                 history.appendBlock(block);
             }
-            history.cutAfter(stored.directory().getHeight());
+            history.cutAfter(stored.getDirectory().getHeight());
             history.appendBlock(forced.blocks().get(0));
             history.syncFiles();
+            data.ciphertexts().flush();
             // Blocks that this history cannot store stay in the Raft log, from which another replica can store them.
             boolean isHistoryComplete =
-                    history.getHeight() == forced.directory().getHeight();
-            Directory base = isHistoryComplete ? forced.directory() : continuation.base();
+                    history.getHeight() == forced.getDirectory().getHeight();
+            LogState base = isHistoryComplete ? forced.state() : continuation.base();
             data.raftFile()
                     .replaceImage(RaftImage.createForced(
                             (int) term,
                             image.getLastEntry().getIndex() + 1,
                             federation.replicas(),
-                            Binary.encode(base::writeTo),
+                            SnapshotCodec.encodeState(base),
                             isHistoryComplete ? List.of() : entries));
-            return forced.directory();
+            return forced.getDirectory();
         }
     }
 
-    /** Selects the Raft log, unless the history, which holds only committed blocks, is longer or contradicts it. */
-    private static Continuation selectContinuation(Directory snapshot, RaftImage image, HistoryFile history)
+    /**
+     * Selects the Raft log, unless the history, which holds only committed blocks, is longer or contradicts it. The
+     * history has no registers, so they stay as of the last entry that agrees with it. Stores the entries' ciphertexts.
+     */
+    private static Continuation selectContinuation(LogState snapshot, RaftImage image, DataDirectory data)
             throws IOException {
         List<byte[]> entries = image.getCommandEntries();
-        Replay replay = replayEntries(snapshot, entries);
-        for (Block block : replay.blocks()) {
-            if (history.contradictsHead(block.head())) {
-                return createHistoryContinuation(replayHistory(snapshot, history), image);
+        LogEditor editor = new LogEditor(snapshot);
+        for (int index = 0; index < entries.size(); index++) {
+            LogEditor.Execution execution = editor.executeEntry(EntryCodec.decodeEntry(entries.get(index)));
+            Block block = execution.block();
+            if (block != null && data.history().contradictsHead(block.head())) {
+                LogState agreed =
+                        replayEntries(snapshot, entries.subList(0, index)).state();
+                return createHistoryContinuation(replayHistory(agreed, data.history()), image);
             }
+            execution
+                    .ciphertexts()
+                    .forEach(ciphertext -> data.ciphertexts().addCiphertext(ciphertext.hash(), ciphertext.bytes()));
         }
-        Directory extended = replayHistory(replay.directory(), history);
-        return extended.getHeight() > replay.directory().getHeight()
+        LogState replayed = editor.build();
+        LogState extended = replayHistory(replayed, data.history());
+        return extended.directory().getHeight() > replayed.directory().getHeight()
                 ? createHistoryContinuation(extended, image)
                 : new Continuation(snapshot, entries, image.term());
     }
@@ -116,11 +134,12 @@ public final class ForcedRecovery {
      * The history stores no terms, but each forced recovery in it has raised the generation or, before version 0.4.0, the
      * revision of the replica list by 1.
      */
-    private static Continuation createHistoryContinuation(Directory directory, RaftImage image) {
+    private static Continuation createHistoryContinuation(LogState state, RaftImage image) {
+        Directory directory = state.directory();
         int maxRecoveryCount = directory.getGeneration()
                 + Math.min(directory.getReplicaRevision(), Commands.REVISIONS_PER_GENERATION - 1);
         long maxTerm = (maxRecoveryCount + 1) * MAX_TERMS_PER_RECOVERY;
-        return new Continuation(directory, List.of(), Math.max(image.term(), maxTerm));
+        return new Continuation(state, List.of(), Math.max(image.term(), maxTerm));
     }
 
     /** Fails if the replay stopped at {@code height} because the next block is damaged, and intact ones follow it. */
@@ -136,12 +155,11 @@ public final class ForcedRecovery {
         }
     }
 
-    private static Replay replayEntries(Directory base, List<byte[]> entries) {
-        DirectoryEditor editor = new DirectoryEditor(base);
+    private static Replay replayEntries(LogState base, List<byte[]> entries) {
+        LogEditor editor = new LogEditor(base);
         List<Block> blocks = new ArrayList<>();
         for (byte[] entry : entries) {
-            Block block = editor.executeCommands(DirectoryStateMachine.decodeEntry(entry))
-                    .block();
+            Block block = editor.executeEntry(EntryCodec.decodeEntry(entry)).block();
             if (block != null) {
                 blocks.add(block);
             }
@@ -150,9 +168,9 @@ public final class ForcedRecovery {
     }
 
     /** Applies the stored blocks above {@code base}, up to the first damaged one. */
-    private static Directory replayHistory(Directory base, HistoryFile history) throws IOException {
-        DirectoryEditor editor = new DirectoryEditor(base);
-        List<Block> blocks = history.readBlocks(base.getHeight() + 1);
+    private static LogState replayHistory(LogState base, HistoryFile history) throws IOException {
+        LogEditor editor = new LogEditor(base);
+        List<Block> blocks = history.readBlocks(base.directory().getHeight() + 1);
         while (!blocks.isEmpty()) {
             blocks.forEach(block -> editor.applyBlock(block.toDelta()));
             blocks = history.readBlocks(editor.getHead().height() + 1);

@@ -5,10 +5,9 @@ import java.io.IOException;
 import java.util.List;
 import org.hopproof.log.directory.Block;
 import org.hopproof.log.directory.ChainHead;
-import org.hopproof.log.directory.Directory;
 import org.hopproof.log.storage.HistoryFile;
 import org.hopproof.log.wire.ReplicaStatus;
-import org.hopproof.net.Binary;
+import org.hopproof.log.wire.SnapshotCodec;
 import org.hopproof.net.Fingerprint;
 import org.hopproof.net.HostRecord;
 
@@ -36,7 +35,7 @@ final class HistoryFetcher {
     boolean fetchSnapshotHistory(SnapshotChunk snapshot, HostRecord source) throws IOException {
         long height = 0;
         if (snapshot.getIndex() > 0) {
-            ChainHead head = Binary.decode((byte[]) snapshot.getOperation(), Directory::readFrom)
+            ChainHead head = SnapshotCodec.decodeDirectory((byte[]) snapshot.getOperation())
                     .getHead();
             height = head.height();
             if (history.contradictsHead(head)) {

@@ -12,6 +12,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongConsumer;
 import java.util.stream.Stream;
@@ -19,6 +20,7 @@ import org.hopproof.core.BadInputException;
 import org.hopproof.log.directory.ChainHead;
 import org.hopproof.log.directory.Directory;
 import org.hopproof.log.directory.Federation;
+import org.hopproof.log.storage.CiphertextStore;
 import org.hopproof.log.storage.DiskMarker;
 import org.hopproof.log.storage.HistoryFile;
 import org.hopproof.log.storage.Peer;
@@ -54,6 +56,10 @@ public final class LogReplica implements AutoCloseable {
 
     final Consensus consensus;
     final ClientService clients;
+    final GroupCommitter committer;
+    final WriteService writes;
+    final CiphertextStore ciphertexts;
+    final CiphertextFetcher ciphertextFetcher;
     final HistoryFile history;
     final DirectoryFeed feed;
     final ExecutorService reader = Executors.newFixedThreadPool(2, new DefaultThreadFactory("log-reader", true));
@@ -62,6 +68,10 @@ public final class LogReplica implements AutoCloseable {
     final ExecutorService historyReader =
             Executors.newSingleThreadExecutor(new DefaultThreadFactory("log-history-reader", true));
 
+    private final ExecutorService ciphertextReader =
+            Executors.newSingleThreadExecutor(new DefaultThreadFactory("log-ciphertext-reader", true));
+    private final ScheduledExecutorService ciphertextWriter =
+            Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory("log-ciphertext-writer", true));
     private final ExecutorService verifier =
             Executors.newFixedThreadPool(2, new DefaultThreadFactory("log-verifier", true));
     private final CompletableFuture<Void> stopped = new CompletableFuture<>();
@@ -69,7 +79,7 @@ public final class LogReplica implements AutoCloseable {
     private final DataDirectory data;
     private final Transport clientTransport;
     private final Transport replicaTransport;
-    private final DirectoryStateMachine stateMachine;
+    private final LogStateMachine stateMachine;
     private final Recovery recovery;
     private final HistoryFetcher historyFetcher;
     private final Maintenance maintenance;
@@ -86,22 +96,33 @@ public final class LogReplica implements AutoCloseable {
         self = identity.getFingerprint();
         data = DataDirectory.open(config.dataDirectory(), federation, internals.syncer(), marker);
         history = data.history();
+        ciphertexts = data.ciphertexts();
         int clientThreadCount = Math.min(4, Runtime.getRuntime().availableProcessors());
         clientTransport = new Transport("log-clients", clientThreadCount, environment.interceptor());
         replicaTransport = new Transport("log-replicas", 1, environment.interceptor());
         PeerConnections peers = new PeerConnections(replicaTransport, identity);
         feed = new DirectoryFeed(Directory.createEmpty(federation), history);
-        stateMachine = new DirectoryStateMachine(feed, history, stopped::completeExceptionally);
+        stateMachine = new LogStateMachine(feed, history, ciphertexts, stopped::completeExceptionally);
         stateMachine.setEntryObserver(internals.entryObserver());
         HostRecord record = federation.replicas().stream()
                 .filter(replica -> replica.fingerprint().equals(self))
                 .findFirst()
                 .orElse(new HostRecord(config.listen(), self));
         historyFetcher = new HistoryFetcher(self, peers, history);
-        consensus = new Consensus(record, data.raftFile(), stateMachine, peers, historyFetcher, stopped);
-        clients = new ClientService(consensus, feed, reader, verifier, environment.clock());
-        recovery =
-                new Recovery(self, federation.replicas(), consensus, peers, historyFetcher, internals.recoveryRule());
+        ciphertextFetcher = new CiphertextFetcher(self, peers, ciphertexts);
+        consensus =
+                new Consensus(record, data.raftFile(), stateMachine, peers, historyFetcher, ciphertextFetcher, stopped);
+        clients = new ClientService(consensus, feed, ciphertexts, reader, ciphertextReader, environment.clock());
+        committer = new GroupCommitter(consensus, feed);
+        writes = new WriteService(clients, consensus, committer, feed, verifier);
+        recovery = new Recovery(
+                self,
+                federation.replicas(),
+                consensus,
+                peers,
+                historyFetcher,
+                ciphertextFetcher,
+                internals.recoveryRule());
         maintenance = new Maintenance(peers);
         forkCheck = new ForkCheck(peers);
         listedReplicas = federation.replicas();
@@ -170,7 +191,19 @@ public final class LogReplica implements AutoCloseable {
             throw e;
         }
         replica.backgroundThread.start();
+        replica.ciphertextWriter.scheduleWithFixedDelay(
+                TaskGuard.guardTask(replica::writeCiphertexts), 0, MAINTENANCE_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
         return replica;
+    }
+
+    /** Leaves little to flush at a snapshot, which blocks the Raft thread. The maintenance may wait for other replicas. */
+    private void writeCiphertexts() {
+        try {
+            ciphertexts.flush();
+            ciphertexts.deleteGarbage();
+        } catch (IOException | RuntimeException | Error e) {
+            stopped.completeExceptionally(e);
+        }
     }
 
     /** This thread is never interrupted, because that would close the history's file channels. */
@@ -197,6 +230,7 @@ public final class LogReplica implements AutoCloseable {
 
     private void maintainOnce(RaftNode node) throws IOException {
         historyFetcher.repairHistory(feed.getDirectory().getHeight(), getVoters());
+        ciphertextFetcher.repairStore(getVoters());
         HostRecord leader = consensus.findLeader();
         if (leader == null) {
             reportedVoters = maintenance.discoverVoters(Stream.of(getVoters(), listedReplicas, reportedVoters)
@@ -324,7 +358,10 @@ public final class LogReplica implements AutoCloseable {
         }
         clientTransport.close();
         replicaTransport.close();
+        committer.close();
         consensus.close();
+        ciphertextReader.shutdown();
+        ciphertextWriter.shutdown();
         reader.shutdown();
         historyReader.shutdown();
         verifier.shutdown();

@@ -4,8 +4,9 @@ import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
-import org.hopproof.log.directory.Directory;
-import org.hopproof.log.directory.DirectoryEditor;
+import org.hopproof.log.register.LogEditor;
+import org.hopproof.log.register.LogState;
+import org.hopproof.log.wire.EntryCodec;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,25 +15,25 @@ import org.jspecify.annotations.Nullable;
  * uncommitted: a result is used only if Raft commits that entry after the same predecessors. One thread at a time.
  */
 final class PreparedReplay {
-    /** {@code directory} is the state after the entry. Only the last entry and a change of the replicas have one. */
+    /** {@code state} is that after the entry. Only the last entry and a change of the replicas have one. */
     record Result(
             byte[] entry,
-            DirectoryEditor.Execution execution,
-            @Nullable Directory directory) {}
+            LogEditor.Execution execution,
+            @Nullable LogState state) {}
 
     private final Deque<Result> results = new ArrayDeque<>();
 
     /** Creates a replay without results. */
     PreparedReplay() {}
 
-    PreparedReplay(Directory base, List<byte[]> entries) {
-        DirectoryEditor editor = new DirectoryEditor(base);
+    PreparedReplay(LogState base, List<byte[]> entries) {
+        LogEditor editor = new LogEditor(base);
         for (byte[] entry : entries) {
-            DirectoryEditor.Execution execution = editor.executeCommands(DirectoryStateMachine.decodeEntry(entry));
-            Directory directory =
+            LogEditor.Execution execution = editor.executeEntry(EntryCodec.decodeEntry(entry));
+            LogState state =
                     editor.hasChangedReplicas() || results.size() == entries.size() - 1 ? editor.build() : null;
-            results.add(new Result(entry, execution, directory));
-            editor = directory == null ? editor : new DirectoryEditor(directory);
+            results.add(new Result(entry, execution, state));
+            editor = state == null ? editor : new LogEditor(state);
         }
     }
 

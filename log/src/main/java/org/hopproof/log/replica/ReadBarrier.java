@@ -6,8 +6,8 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Makes reads of the local directory linearizable. One round is in flight at a time: it asks the leader for its
- * confirmed height and waits until this replica has applied that. All readers that arrive during a round share the
+ * Makes reads of the local state linearizable. One round is in flight at a time: it asks the leader for its
+ * confirmed index and waits until this replica has applied that. All readers that arrive during a round share the
  * next one, so the leader's load does not grow with the number of hosts. Thread-safe.
  */
 final class ReadBarrier {
@@ -43,8 +43,8 @@ final class ReadBarrier {
             return;
         }
         consensus
-                .readLeaderHeight()
-                .thenCompose(feed::waitForHeight)
+                .readLeaderIndex()
+                .thenCompose(feed::waitForIndex)
                 .orTimeout(TIMEOUT_MILLIS, TimeUnit.MILLISECONDS)
                 .whenCompleteAsync(
                         (ignored, failure) -> {

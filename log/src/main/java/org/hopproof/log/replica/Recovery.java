@@ -44,6 +44,7 @@ final class Recovery {
     private final Consensus consensus;
     private final PeerConnections peers;
     private final HistoryFetcher historyFetcher;
+    private final CiphertextFetcher ciphertextFetcher;
     private final RecoveryRule rule;
     private final Map<Fingerprint, HostRecord> knownReplicas = new ConcurrentHashMap<>();
     private final Map<Fingerprint, CompletableFuture<?>> probesInFlight = new HashMap<>();
@@ -56,7 +57,9 @@ final class Recovery {
             Consensus consensus,
             PeerConnections peers,
             HistoryFetcher historyFetcher,
+            CiphertextFetcher ciphertextFetcher,
             RecoveryRule rule) {
+        this.ciphertextFetcher = ciphertextFetcher;
         this.self = self;
         this.listedReplicas = listedReplicas;
         this.consensus = consensus;
@@ -96,7 +99,7 @@ final class Recovery {
                 RaftImage image = fetchImage(
                         adopt.source(),
                         Objects.requireNonNull(answers.get(adopt.source())).probe());
-                if (image != null && fetchHistory(adopt.source(), image)) {
+                if (image != null && fetchSnapshotContent(adopt.source(), image)) {
                     LOGGER.info(
                             "recovered up to index {} in term {}",
                             image.getLastEntry().getIndex(),
@@ -156,14 +159,15 @@ final class Recovery {
         }
     }
 
-    /** Returns whether the history is ready for {@code image}. The replica's own image replaces nothing. */
-    private boolean fetchHistory(Fingerprint source, RaftImage image) throws IOException {
+    /** Returns whether the history and the ciphertexts are ready for {@code image}. The replica's own image replaces nothing. */
+    private boolean fetchSnapshotContent(Fingerprint source, RaftImage image) throws IOException {
         if (source.equals(self)) {
             return true;
         }
         HostRecord replica = Objects.requireNonNull(knownReplicas.get(source));
         waitCause = "fetching the history from " + replica.address();
-        return historyFetcher.fetchSnapshotHistory(image.snapshot(), replica);
+        return historyFetcher.fetchSnapshotHistory(image.snapshot(), replica)
+                && ciphertextFetcher.fetchSnapshotCiphertexts(image.snapshot(), replica);
     }
 
     /** Returns the source's state, or null if it is unreachable or has left the state on which the rule decided. */

@@ -35,6 +35,11 @@ final class ReplicaMetrics {
         metrics.addGauge("replica_history_height", "Blocks in the history file.", status.historyHeight());
         metrics.addGauge("replica_members", "Member networks in the directory.", directory.getMemberCount());
         metrics.addGauge("replica_hosts", "Hosts in the directory.", directory.getHostCount());
+        metrics.addGauge(
+                "replica_lacks_ciphertexts",
+                "1 if a register's ciphertext is lost and not yet fetched again.",
+                replica.ciphertexts.listMissing().isEmpty() ? 0 : 1);
         replica.clients.collectMetrics(metrics);
+        replica.writes.collectMetrics(metrics);
     }
 }

@@ -10,6 +10,7 @@ import java.util.function.BiConsumer;
 import org.hopproof.log.directory.Block;
 import org.hopproof.log.directory.Outcome;
 import org.hopproof.log.storage.RaftImage;
+import org.hopproof.log.wire.EntryCodec;
 import org.hopproof.log.wire.Method;
 import org.hopproof.log.wire.ReplicaStatus;
 import org.hopproof.net.Binary;
@@ -76,10 +77,14 @@ final class ReplicaSession implements RpcServer.Session<Method> {
         ClientService clients = replica.clients;
         return switch (method) {
             case SYNC -> clients.serveSync(opened, payload);
-            case APPEND -> encodeResponse(clients.appendCommands(opened, payload), ReplicaSession::writeOutcomes);
+            case APPEND ->
+                encodeResponse(replica.writes.appendCommands(opened, payload), ReplicaSession::writeOutcomes);
+            case TRANSACT ->
+                encodeResponse(replica.writes.submitTransactions(opened, payload), EntryCodec::writeResults);
             case READ_BLOCKS -> clients.serveRead(opened, () -> readBlocks(payload));
             case READ_DIGEST -> clients.serveDigest(opened, payload);
-            case STATUS -> clients.serveRead(opened, this::readStatus);
+            case STATUS ->
+                clients.serveRead(opened, () -> readStatus(opened.account() == ClientLimits.OPERATOR_ACCOUNT));
             default -> throw new RpcException(RpcException.Code.DENIED, "a client may not send " + method);
         };
     }
@@ -89,21 +94,27 @@ final class ReplicaSession implements RpcServer.Session<Method> {
         Consensus consensus = replica.consensus;
         return switch (method) {
             case RAFT -> CompletableFuture.completedFuture(Unpooled.copyLong(consensus.receiveMessage(peer, payload)));
-            case PROPOSE -> encodeResponse(consensus.replicateCommands(payload), ReplicaSession::writeOutcomes);
-            case READ_HEIGHT -> consensus.queryHeight().thenApply(Unpooled::copyLong);
+            case PROPOSE ->
+                encodeResponse(replica.committer.queueProposal(Proposal.fromBytes(payload)), EntryCodec::writeResults);
+            case READ_INDEX -> consensus.queryIndex().thenApply(Unpooled::copyLong);
             case PROBE ->
                 encodeResponse(
                         consensus.answerProbe(key, Binary.decode(payload, ByteBuf::readLong)),
                         Recovery.Answer::writeTo);
             case READ_IMAGE -> encodeResponse(consensus.readImage(), RaftImage::writeTo);
             case READ_BLOCKS -> readBlocks(payload);
-            case STATUS -> readStatus();
+            case READ_CIPHERTEXTS ->
+                CompletableFuture.supplyAsync(
+                        () -> replica.ciphertextFetcher.serveRequest(payload), replica.historyReader);
+            case STATUS -> readStatus(true);
             default -> throw new RpcException(RpcException.Code.DENIED, "a replica may not send " + method);
         };
     }
 
-    private CompletableFuture<ByteBuf> readStatus() {
-        return encodeResponse(replica.readStatus(), ReplicaStatus::writeTo);
+    private CompletableFuture<ByteBuf> readStatus(boolean showsLogIndex) {
+        return encodeResponse(
+                replica.readStatus().thenApply(status -> showsLogIndex ? status : status.withoutLogIndex()),
+                ReplicaStatus::writeTo);
     }
 
     private CompletableFuture<ByteBuf> readBlocks(byte[] payload) {

@@ -25,7 +25,7 @@ import org.hopproof.net.HostRecord;
 
 /**
  * The encoding of MicroRaft's messages and entries. An entry's operation is a membership change or a {@code byte[]} of
- * commands; a snapshot is one chunk that holds an encoded directory.
+ * requests; a snapshot is one chunk that holds an encoded state.
  */
 public final class RaftCodec {
     public static final String GROUP_ID = "log";
@@ -244,12 +244,12 @@ public final class RaftCodec {
         return createSnapshot(input.readLong(), input.readInt(), readMembers(input), Binary.readBytes(input));
     }
 
-    static SnapshotChunk createSnapshot(long index, int term, RaftGroupMembersView members, byte[] directory) {
+    static SnapshotChunk createSnapshot(long index, int term, RaftGroupMembersView members, byte[] state) {
         return FACTORY.createSnapshotChunkBuilder()
                 .setIndex(index)
                 .setTerm(term)
                 .setGroupMembersView(members)
-                .setOperation(directory)
+                .setOperation(state)
                 .setSnapshotChunkIndex(0)
                 .setSnapshotChunkCount(1)
                 .build();

@@ -11,8 +11,9 @@ import io.netty.buffer.ByteBuf;
 import java.util.Collection;
 import java.util.List;
 import java.util.stream.IntStream;
-import org.hopproof.log.directory.Directory;
 import org.hopproof.log.directory.Federation;
+import org.hopproof.log.register.LogState;
+import org.hopproof.log.wire.SnapshotCodec;
 import org.hopproof.net.Binary;
 import org.hopproof.net.HostRecord;
 
@@ -31,37 +32,36 @@ public record RaftImage(int term, SnapshotChunk snapshot, List<LogEntry> entries
         return new RaftImage(0, createSnapshot(0, 0, voters, new byte[0]), List.of(), false);
     }
 
-    /** {@code operations} become the entries that follow the snapshot of {@code directory} at {@code index}. */
+    /** {@code operations} become the entries that follow the snapshot of {@code state} at {@code index}. */
     public static RaftImage createForced(
-            int term, long index, List<HostRecord> voters, byte[] directory, List<byte[]> operations) {
+            int term, long index, List<HostRecord> voters, byte[] state, List<byte[]> operations) {
         List<LogEntry> entries = IntStream.range(0, operations.size())
                 .mapToObj(offset -> RaftCodec.createEntry(index + 1 + offset, term, operations.get(offset)))
                 .toList();
-        return new RaftImage(term, createSnapshot(index, term, voters, directory), entries, true);
+        return new RaftImage(term, createSnapshot(index, term, voters, state), entries, true);
     }
 
-    private static SnapshotChunk createSnapshot(long index, int term, List<HostRecord> voters, byte[] directory) {
-        return RaftCodec.createSnapshot(
-                index, term, RaftCodec.createMembers(index, Peer.fromRecords(voters)), directory);
+    private static SnapshotChunk createSnapshot(long index, int term, List<HostRecord> voters, byte[] state) {
+        return RaftCodec.createSnapshot(index, term, RaftCodec.createMembers(index, Peer.fromRecords(voters)), state);
     }
 
     public RaftImage withTerm(int newTerm) {
         return new RaftImage(newTerm, snapshot, entries, isForced);
     }
 
-    /** Returns the encoded directory of the snapshot, which is empty at index 0. */
+    /** Returns the encoded state of the snapshot, which is empty at index 0. */
     public byte[] getSnapshotBytes() {
         return (byte[]) snapshot.getOperation();
     }
 
-    /** Returns the directory of the snapshot, or the empty one of {@code federation} at index 0. */
-    public Directory decodeSnapshot(Federation federation) {
+    /** Returns the state of the snapshot, or the empty one of {@code federation} at index 0. */
+    public LogState decodeSnapshot(Federation federation) {
         return snapshot.getIndex() == 0
-                ? Directory.createEmpty(federation)
-                : Binary.decode(getSnapshotBytes(), Directory::readFrom);
+                ? LogState.createEmpty(federation)
+                : SnapshotCodec.decodeState(getSnapshotBytes());
     }
 
-    /** Returns the encoded commands of each entry that is not a membership change. */
+    /** Returns the encoded requests of each entry that is not a membership change. */
     public List<byte[]> getCommandEntries() {
         return entries.stream()
                 .map(LogEntry::getOperation)

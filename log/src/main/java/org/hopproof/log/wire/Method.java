@@ -4,7 +4,7 @@ package org.hopproof.log.wire;
 public enum Method {
     /** Opens a client's session with a {@link SessionGrant}. */
     HELLO,
-    /** A chain head; the response is a {@link SyncResponse}. */
+    /** A {@link SyncRequest}; the response is a {@link SyncResponse}. */
     SYNC,
     /** A list of commands; the response is a list of outcomes. */
     APPEND,
@@ -15,14 +15,18 @@ public enum Method {
     // These methods are for replicas only.
     /** A Raft message; the response is the receiver's vote token. */
     RAFT,
-    /** Verified commands for the leader to replicate; the response is a list of outcomes. */
+    /** A proposal for the leader to replicate; the response is a list of results. */
     PROPOSE,
-    /** The response is the leader's height, read linearizably. */
-    READ_HEIGHT,
+    /** The response is the leader's applied index, read linearizably. */
+    READ_INDEX,
     /** The incarnation of a recovering replica; the response is the receiver's term, log position and incarnation. */
     PROBE,
     /** The response is the receiver's whole Raft state. */
     READ_IMAGE,
     /** For clients. A height; the response is the replica's state digest at that height, which must be recent. */
-    READ_DIGEST
+    READ_DIGEST,
+    /** For clients. A list of transactions; the response is a list of results. */
+    TRANSACT,
+    /** For replicas. A list of hashes; the response has the first of their ciphertexts. */
+    READ_CIPHERTEXTS
 }

@@ -41,6 +41,11 @@ public record ReplicaStatus(
         return state == State.LEADER || state == State.FOLLOWER;
     }
 
+    /** Returns what a member may see. The index counts private writes. */
+    public ReplicaStatus withoutLogIndex() {
+        return new ReplicaStatus(state, term, lastLogTerm, 0, height, historyHeight, voters, detail);
+    }
+
     public void writeTo(ByteBuf output) {
         output.writeByte(state.ordinal()).writeInt(term).writeInt(lastLogTerm).writeLong(lastLogIndex);
         Binary.writeList(output.writeLong(height).writeLong(historyHeight), voters, HostRecord::writeTo);

@@ -2,58 +2,58 @@ package org.hopproof.log.wire;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
-import java.util.ArrayList;
-import java.util.List;
-import org.hopproof.core.BadInputException;
-import org.hopproof.log.directory.Block;
+import java.util.HashMap;
+import java.util.Map;
 import org.hopproof.log.directory.ChainHead;
-import org.hopproof.log.directory.Directory;
-import org.hopproof.log.directory.DirectoryEditor;
+import org.hopproof.log.proto.LogProto;
+import org.hopproof.log.register.RegisterRead;
 import org.hopproof.net.Binary;
 
 /**
- * What takes a client from its head to the replica's.
+ * The response to a {@link SyncRequest}, all as of one position in the log. It is encoded as a {@code SyncHeader}, the
+ * snapshot and the deltas, the first two with their lengths.
  *
- * @param ancestor the replica's head at the client's height, or its newest if that is lower; on a fork or a rollback it
- *     differs from the client's
- * @param snapshot an encoded directory to start from, or empty to start from the client's
- * @param deltas the encoded {@link Block.Delta}s that lead to {@code head}
+ * @param isConfirmed whether the request's digest matches, and {@code reads} has every queried register that differs
  */
-public record SyncResponse(ChainHead ancestor, ChainHead head, byte[] snapshot, List<byte[]> deltas) {
+public record SyncResponse(DirectoryUpdate update, boolean isConfirmed, Map<Integer, RegisterRead> reads) {
     /** Returns the encoding without copying the snapshot or the deltas. */
     public ByteBuf toBuffer() {
-        List<byte[]> parts = new ArrayList<>(deltas.size() + 3);
-        parts.add(Binary.encode(output -> {
-            ancestor.writeTo(output);
-            head.writeTo(output);
-            Binary.writeList(output, deltas, (delta, buffer) -> buffer.writeInt(delta.length));
-            output.writeInt(snapshot.length);
-        }));
-        parts.add(snapshot);
-        parts.addAll(deltas);
-        return Unpooled.wrappedBuffer(parts.size(), parts.toArray(byte[][]::new));
+        LogProto.SyncHeader.Builder header = LogProto.SyncHeader.newBuilder()
+                .setAncestor(encodeHead(update.ancestor()))
+                .setHead(encodeHead(update.head()))
+                .setIsConfirmed(isConfirmed);
+        reads.forEach((asn, read) -> header.addReads(RegisterCodec.encodeRead(asn, read)));
+        byte[] prefix = Binary.encode(output -> {
+            Binary.writeBytes(output, header.build().toByteArray());
+            output.writeInt(update.snapshot().length);
+        });
+        return Unpooled.wrappedBuffer(
+                Unpooled.wrappedBuffer(prefix, update.snapshot()),
+                update.deltas().duplicate());
     }
 
+    /** The result refers to the memory of {@code input}. */
     public static SyncResponse readFrom(ByteBuf input) {
-        ChainHead ancestor = ChainHead.readFrom(input);
-        ChainHead head = ChainHead.readFrom(input);
-        List<Integer> lengths = Binary.readList(input, Binary::readCount);
-        byte[] snapshot = Binary.readBytes(input);
-        return new SyncResponse(
-                ancestor,
-                head,
-                snapshot,
-                lengths.stream().map(length -> Binary.readFixed(input, length)).toList());
+        LogProto.SyncHeader header =
+                Messages.parseMessage(LogProto.SyncHeader.parser(), input.readSlice(Binary.readCount(input)));
+        Map<Integer, RegisterRead> reads = new HashMap<>();
+        header.getReadsList().forEach(read -> reads.put(read.getAsn(), RegisterCodec.decodeRead(read)));
+        DirectoryUpdate update = new DirectoryUpdate(
+                decodeHead(header.getAncestor()),
+                decodeHead(header.getHead()),
+                Binary.readBytes(input),
+                input.readSlice(input.readableBytes()));
+        return new SyncResponse(update, header.getIsConfirmed(), reads);
     }
 
-    /** Returns the directory at {@code head}. The caller has checked that {@code known} is at {@code ancestor}. */
-    public Directory applyTo(Directory known) {
-        DirectoryEditor editor =
-                new DirectoryEditor(snapshot.length == 0 ? known : Binary.decode(snapshot, known::readSuccessor));
-        deltas.forEach(delta -> editor.applyBlock(Binary.decode(delta, Block.Delta::readFrom)));
-        if (!editor.getHead().equals(head)) {
-            throw new BadInputException("the blocks lead to " + editor.getHead() + ", not to the stated head " + head);
-        }
-        return editor.build();
+    private static LogProto.ChainHead encodeHead(ChainHead head) {
+        return LogProto.ChainHead.newBuilder()
+                .setHeight(head.height())
+                .setHash(Messages.wrapBytes(head.hash()))
+                .build();
+    }
+
+    private static ChainHead decodeHead(LogProto.ChainHead message) {
+        return new ChainHead(message.getHeight(), message.getHash().toByteArray());
     }
 }

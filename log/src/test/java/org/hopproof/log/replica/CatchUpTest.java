@@ -46,7 +46,7 @@ class CatchUpTest {
             group.cutLinks(2, 0, 1);
             group.start(2);
             LogReplica lagging = group.getReplica(2);
-            lagging.feed.waitForHeight(1).thenRun(() -> readyStates.add(lagging.isReady()));
+            lagging.feed.waitForIndex(10).thenRun(() -> readyStates.add(lagging.isReady()));
             group.healLinks();
             group.readFrom(2);
 

@@ -1,5 +1,6 @@
 package org.hopproof.log.replica;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.Collections;
@@ -9,7 +10,10 @@ import org.hopproof.log.directory.Command;
 import org.hopproof.log.directory.Commands;
 import org.hopproof.log.directory.NetworkKeys;
 import org.hopproof.log.directory.Outcome;
+import org.hopproof.log.register.Transaction;
+import org.hopproof.log.register.Writers;
 import org.hopproof.net.Clock;
+import org.hopproof.net.Fingerprint;
 import org.junit.jupiter.api.Test;
 
 class ClientLimitsTest {
@@ -61,5 +65,40 @@ class ClientLimitsTest {
 
         assertThatThrownBy(() -> limits.checkRead(ASN)).hasMessageContaining("limit on reads");
         limits.checkRead(OTHER_ASN);
+    }
+
+    private static Transaction createTransaction(int asn, int length) {
+        return new Transaction(
+                asn, null, Writers.of(new Fingerprint("a".repeat(64))), new byte[length], List.of(), null);
+    }
+
+    @Test
+    void networkThatWritesTooOftenIsRefusedWithTheCauseUntilTimePasses() {
+        for (int count = 0; count < ClientLimits.WRITE_BURST_COUNT; count++) {
+            assertThat(limits.admitTransaction(createTransaction(ASN, 2048))).isNull();
+        }
+        assertThat(limits.admitTransaction(createTransaction(ASN, 2048))).contains("AS64500 exceeds 50 writes");
+        assertThat(limits.admitTransaction(createTransaction(OTHER_ASN, 2048))).isNull();
+
+        nanos += 20_000_000;
+        assertThat(limits.admitTransaction(createTransaction(ASN, 2048))).isNull();
+    }
+
+    @Test
+    void networkThatWritesTooMuchIsRefusedWithTheCause() {
+        for (int count = 0; count < ClientLimits.WRITE_BURST_KIB / 1024; count++) {
+            assertThat(limits.admitTransaction(createTransaction(ASN, 1 << 20))).isNull();
+        }
+
+        assertThat(limits.admitTransaction(createTransaction(ASN, 2048))).contains("AS64500 exceeds 1024 KiB");
+    }
+
+    @Test
+    void fullQueueStillAdmitsAnotherAccountsSmallRequest() {
+        limits.addQueuedBytes(OTHER_ASN, 32 << 20);
+        assertThatThrownBy(() -> limits.addQueuedBytes(OTHER_ASN, 1)).hasMessageContaining("queue");
+        assertThatThrownBy(() -> limits.addQueuedBytes(ASN, 1 << 20)).hasMessageContaining("queue");
+
+        limits.addQueuedBytes(ASN, 4096);
     }
 }

@@ -22,8 +22,8 @@ import org.hopproof.log.directory.Outcome;
 import org.hopproof.log.directory.SigningKey;
 import org.hopproof.log.wire.Method;
 import org.hopproof.log.wire.SessionGrant;
+import org.hopproof.log.wire.SyncRequest;
 import org.hopproof.net.Address;
-import org.hopproof.net.Binary;
 import org.hopproof.net.Environment;
 import org.hopproof.net.HostRecord;
 import org.hopproof.net.Identity;
@@ -121,8 +121,13 @@ class ClientServiceTest {
 
     @Test
     void onlyReplicasMaySendReplicaRequests() {
-        for (Method method :
-                List.of(Method.RAFT, Method.PROPOSE, Method.READ_HEIGHT, Method.PROBE, Method.READ_IMAGE)) {
+        for (Method method : List.of(
+                Method.RAFT,
+                Method.PROPOSE,
+                Method.READ_INDEX,
+                Method.PROBE,
+                Method.READ_IMAGE,
+                Method.READ_CIPHERTEXTS)) {
             assertThatThrownBy(() -> callReplica(connectWithGrant(createGrant()), method, new byte[0]))
                     .hasMessageContaining("a client may not send");
             assertThatThrownBy(() -> callReplica(connectWithGrant(null), method, new byte[0]))
@@ -171,7 +176,7 @@ class ClientServiceTest {
         assertThatThrownBy(() -> callReplica(client, Method.APPEND, new byte[RpcServer.MAX_CLIENT_PAYLOAD_LENGTH + 1]))
                 .hasMessageContaining("replica " + group.records.get(0).address());
 
-        callReplica(client, Method.SYNC, Binary.encode(directory.getHead()::writeTo));
+        callReplica(client, Method.SYNC, new SyncRequest(directory.getHeight(), null, List.of()).toBytes());
     }
 
     @Test

@@ -23,8 +23,11 @@ import org.hopproof.log.directory.Commands;
 import org.hopproof.log.directory.Directory;
 import org.hopproof.log.directory.Federation;
 import org.hopproof.log.directory.SigningKey;
+import org.hopproof.log.register.LogRequest;
+import org.hopproof.log.storage.CiphertextStore;
 import org.hopproof.log.storage.HistoryFile;
 import org.hopproof.log.storage.RaftFile;
+import org.hopproof.log.wire.EntryCodec;
 import org.hopproof.log.wire.Method;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -46,19 +49,18 @@ class DiskFailureTest {
         DirectoryFeed feed = new DirectoryFeed(empty, history);
         List<Throwable> failures = new ArrayList<>();
         List<Runnable> tasks = new ArrayList<>();
-        DirectoryStateMachine stateMachine = new DirectoryStateMachine(feed, history, failures::add);
+        LogStateMachine stateMachine = new LogStateMachine(feed, history, new CiphertextStore(root), failures::add);
         stateMachine.startReplay(10, tasks::add);
-        stateMachine.runOperation(1, DirectoryStateMachine.encodeEntry(Commands.listAsns(empty, key, 1)));
+        stateMachine.runOperation(1, EntryCodec.encodeEntry(Commands.listAsns(empty, key, 1)));
         history.close();
 
-        assertThatThrownBy(() -> stateMachine.runOperation(
-                        2, DirectoryStateMachine.encodeEntry(Commands.listAsns(empty, key, 2))))
+        assertThatThrownBy(() -> stateMachine.runOperation(2, EntryCodec.encodeEntry(Commands.listAsns(empty, key, 2))))
                 .hasCauseInstanceOf(IOException.class);
         tasks.forEach(Runnable::run);
 
         assertThat(feed.getDirectory().findIndex(2)).isNegative();
         assertThatThrownBy(() -> stateMachine.takeSnapshot(2, chunk -> {})).hasMessageContaining("earlier failure");
-        assertThatThrownBy(() -> stateMachine.runOperation(2, DirectoryStateMachine.Query.HEIGHT))
+        assertThatThrownBy(() -> stateMachine.runOperation(2, LogStateMachine.Query.APPLIED_INDEX))
                 .hasMessageContaining("earlier failure");
         assertThat(failures).hasSize(1);
     }
@@ -300,7 +302,9 @@ class DiskFailureTest {
             isHung.set(true);
             try {
                 CompletableFuture<?> append = session.handleRequest(
-                        Method.PROPOSE, DirectoryStateMachine.encodeEntry(group.createListing(2)));
+                        Method.PROPOSE,
+                        Proposal.of(0, List.of(new LogRequest.Append(group.createListing(2))))
+                                .toBytes());
                 hang.get(90, TimeUnit.SECONDS);
                 CompletableFuture<?> status = session.handleRequest(Method.STATUS, new byte[0]);
 

@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -23,7 +24,9 @@ import org.hopproof.log.directory.Directory;
 import org.hopproof.log.directory.Federation;
 import org.hopproof.log.directory.NetworkKeys;
 import org.hopproof.log.directory.StateHasher;
+import org.hopproof.log.wire.DirectoryUpdate;
 import org.hopproof.log.wire.Method;
+import org.hopproof.log.wire.SyncRequest;
 import org.hopproof.log.wire.SyncResponse;
 import org.hopproof.net.Address;
 import org.hopproof.net.Binary;
@@ -198,10 +201,15 @@ class ForgedSnapshotTest {
                 return CompletableFuture.completedFuture(Unpooled.EMPTY_BUFFER);
             }
             forgedCount.incrementAndGet();
-            ChainHead known = Binary.decode(payload, ChainHead::readFrom);
+            ChainHead known = SyncRequest.fromBytes(payload).knownHeight() == 0
+                    ? ChainHead.createGenesis(group.federation.publicKey())
+                    : directory.getHead();
             byte[] sent = known.height() == 0 ? snapshot : new byte[0];
-            return CompletableFuture.completedFuture(
-                    new SyncResponse(known, directory.getHead(), sent, List.of()).toBuffer());
+            return CompletableFuture.completedFuture(new SyncResponse(
+                            new DirectoryUpdate(known, directory.getHead(), sent, Unpooled.EMPTY_BUFFER),
+                            true,
+                            Map.of())
+                    .toBuffer());
         }
 
         @Override

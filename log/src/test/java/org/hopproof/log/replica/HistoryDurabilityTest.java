@@ -37,7 +37,7 @@ class HistoryDurabilityTest {
             group.listAsns(4, 60);
             LogReplica follower = group.getReplica(2);
             CompletableFuture<Long> missingBlockCount = follower.feed
-                    .waitForHeight(20)
+                    .waitForIndex(20)
                     .thenApply(ignored -> follower.getDirectory().getHeight() - follower.history.getHeight());
             group.healLinks();
 

@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.stream.IntStream;
+import org.hopproof.log.wire.EntryCodec;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
@@ -29,9 +30,8 @@ class QuorumTest {
                 .forEach(group::stop);
         LogReplica replica = group.getReplica(leader);
 
-        CompletableFuture<?> append =
-                replica.consensus.replicateCommands(DirectoryStateMachine.encodeEntry(group.createListing(99)));
-        CompletableFuture<?> read = replica.consensus.queryHeight();
+        CompletableFuture<?> append = replica.consensus.replicateEntry(EntryCodec.encodeEntry(group.createListing(99)));
+        CompletableFuture<?> read = replica.consensus.queryIndex();
 
         assertThatThrownBy(append::join).isInstanceOf(CompletionException.class);
         assertThatThrownBy(read::join).isInstanceOf(CompletionException.class);

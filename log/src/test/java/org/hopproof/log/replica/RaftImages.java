@@ -7,9 +7,11 @@ import io.microraft.model.log.SnapshotChunk;
 import java.util.ArrayList;
 import java.util.List;
 import org.hopproof.log.directory.Directory;
+import org.hopproof.log.register.LogRequest;
 import org.hopproof.log.storage.Peer;
 import org.hopproof.log.storage.RaftCodec;
 import org.hopproof.log.storage.RaftImage;
+import org.hopproof.log.wire.EntryCodec;
 import org.hopproof.net.Binary;
 import org.hopproof.net.HostRecord;
 
@@ -17,21 +19,28 @@ import org.hopproof.net.HostRecord;
 final class RaftImages {
     private RaftImages() {}
 
+    static RaftImage appendRequest(RaftImage image, LogRequest request) {
+        return appendOperation(image, EntryCodec.joinRequests(List.of(EntryCodec.encodeRequests(List.of(request)))));
+    }
+
+    private static RaftImage appendOperation(RaftImage image, Object operation) {
+        List<LogEntry> entries = new ArrayList<>(image.entries());
+        entries.add(RaftCodec.createEntry(image.getLastEntry().getIndex() + 1, image.term(), operation));
+        return new RaftImage(image.term(), image.snapshot(), entries, false);
+    }
+
     /** Appends a membership change in the image's term. */
     static RaftImage appendChange(
             RaftImage image, MembershipChangeMode mode, HostRecord subject, List<HostRecord> voters) {
-        List<LogEntry> entries = new ArrayList<>(image.entries());
-        entries.add(RaftCodec.createEntry(
-                image.getLastEntry().getIndex() + 1,
-                image.term(),
+        return appendOperation(
+                image,
                 new DefaultRaftModelFactory()
                         .createUpdateRaftGroupMembersOpBuilder()
                         .setMembers(Peer.fromRecords(voters))
                         .setVotingMembers(Peer.fromRecords(voters))
                         .setEndpoint(new Peer(subject))
                         .setMode(mode)
-                        .build()));
-        return new RaftImage(image.term(), image.snapshot(), entries, false);
+                        .build());
     }
 
     /** Replaces the whole log with a snapshot of {@code directory} at its last index. */

@@ -17,10 +17,12 @@ import org.hopproof.log.directory.DirectoryEditor;
 import org.hopproof.log.directory.Federation;
 import org.hopproof.log.directory.SigningKey;
 import org.hopproof.log.directory.StateHasher;
+import org.hopproof.log.storage.CiphertextStore;
 import org.hopproof.log.storage.HistoryFile;
 import org.hopproof.log.storage.RaftCodec;
 import org.hopproof.log.storage.RaftImage;
-import org.hopproof.log.wire.SyncResponse;
+import org.hopproof.log.wire.DirectoryUpdate;
+import org.hopproof.log.wire.EntryCodec;
 import org.hopproof.net.Address;
 import org.hopproof.net.Binary;
 import org.hopproof.net.HostRecord;
@@ -41,13 +43,13 @@ class ReplayTest {
     private final List<Runnable> queuedTasks = new ArrayList<>();
     private HistoryFile history;
     private DirectoryFeed feed;
-    private DirectoryStateMachine stateMachine;
+    private LogStateMachine stateMachine;
 
     @BeforeEach
     void startReplay(@TempDir Path dataDirectory) throws IOException {
         history = new HistoryFile(dataDirectory, federationKey.getPublicKey());
         feed = new DirectoryFeed(empty, history);
-        stateMachine = new DirectoryStateMachine(feed, history, failure -> {});
+        stateMachine = new LogStateMachine(feed, history, new CiphertextStore(dataDirectory), failure -> {});
         stateMachine.startReplay(STORED_COUNT, queuedTasks::add);
     }
 
@@ -62,7 +64,7 @@ class ReplayTest {
 
     private void commitEntries(int firstIndex, int lastIndex) {
         for (int index = firstIndex; index <= lastIndex; index++) {
-            stateMachine.runOperation(index, DirectoryStateMachine.encodeEntry(createEntry(index)));
+            stateMachine.runOperation(index, EntryCodec.encodeEntry(createEntry(index)));
         }
     }
 
@@ -117,10 +119,10 @@ class ReplayTest {
     void clientAtAReplayedHeightGetsDeltas() throws IOException {
         commitEntries(1, STORED_COUNT);
         Directory known = buildExpectedDirectory(STORED_COUNT - 5);
-        SyncResponse response = feed.createResponse(known.getHeight());
+        DirectoryUpdate response = feed.readChanges(known.getHeight()).update();
 
         assertThat(response.ancestor()).isEqualTo(known.getHead());
-        assertThat(response.deltas()).hasSize(5);
+        assertThat(response.snapshot()).isEmpty();
         assertThat(response.applyTo(known).getHead())
                 .isEqualTo(feed.getDirectory().getHead());
     }
@@ -141,15 +143,14 @@ class ReplayTest {
         List<HostRecord> replicas = List.of(
                 new HostRecord(new Address("127.0.0.1", 1), Identity.generate().getFingerprint()));
         stateMachine.runOperation(
-                1, DirectoryStateMachine.encodeEntry(List.of(Commands.setReplicas(empty, federationKey, replicas))));
+                1, EntryCodec.encodeEntry(List.of(Commands.setReplicas(empty, federationKey, replicas))));
 
         assertThat(feed.getDirectory().getFederation().replicas()).isEqualTo(replicas);
     }
 
     private void prepareEntries(int count) {
         List<LogEntry> entries = IntStream.rangeClosed(1, count)
-                .mapToObj(
-                        index -> RaftCodec.createEntry(index, 1, DirectoryStateMachine.encodeEntry(createEntry(index))))
+                .mapToObj(index -> RaftCodec.createEntry(index, 1, EntryCodec.encodeEntry(createEntry(index))))
                 .toList();
         stateMachine.prepareReplay(new RaftImage(1, RaftImage.EMPTY.snapshot(), entries, false));
     }
@@ -158,7 +159,7 @@ class ReplayTest {
     @Test
     void commitOfPreparedEntriesDoesNotExecuteThemAgain() {
         List<byte[]> entries = IntStream.range(0, 10)
-                .mapToObj(index -> DirectoryStateMachine.encodeEntry(Commands.listAsns(
+                .mapToObj(index -> EntryCodec.encodeEntry(Commands.listAsns(
                         empty, federationKey, IntStream.rangeClosed(1, 4000).toArray())))
                 .toList();
         var threads = (com.sun.management.ThreadMXBean) ManagementFactory.getThreadMXBean();
@@ -177,7 +178,7 @@ class ReplayTest {
     void preparedEntriesGiveTheSameDirectoryWhereverAQueryInterruptsThem(int queryIndex) {
         prepareEntries(STORED_COUNT);
         commitEntries(1, queryIndex);
-        assertThat(stateMachine.runOperation(queryIndex, DirectoryStateMachine.Query.HEIGHT))
+        assertThat(stateMachine.runOperation(queryIndex, LogStateMachine.Query.APPLIED_INDEX))
                 .isEqualTo((long) queryIndex);
         assertThat(feed.getDirectory().getSize()).isEqualTo(queryIndex);
         commitEntries(queryIndex + 1, STORED_COUNT + 1);
@@ -190,8 +191,8 @@ class ReplayTest {
     void preparedEntriesThatTheLeaderReplacesHaveNoEffect() {
         prepareEntries(10);
         commitEntries(1, 5);
-        stateMachine.runOperation(6, DirectoryStateMachine.encodeEntry(createEntry(7)));
-        stateMachine.runOperation(7, DirectoryStateMachine.encodeEntry(createEntry(7)));
+        stateMachine.runOperation(6, EntryCodec.encodeEntry(createEntry(7)));
+        stateMachine.runOperation(7, EntryCodec.encodeEntry(createEntry(7)));
         queuedTasks.forEach(Runnable::run);
 
         assertThat(feed.getDirectory().getHeight()).isEqualTo(6);
@@ -203,7 +204,7 @@ class ReplayTest {
     void queryIncludesUnpublishedEntries() {
         commitEntries(1, 5);
 
-        assertThat(stateMachine.runOperation(5, DirectoryStateMachine.Query.HEIGHT))
+        assertThat(stateMachine.runOperation(5, LogStateMachine.Query.APPLIED_INDEX))
                 .isEqualTo(5L);
     }
 

@@ -19,7 +19,7 @@ import org.junit.jupiter.api.parallel.ExecutionMode;
 
 @Execution(ExecutionMode.CONCURRENT)
 class ReplicaMetricsTest {
-    private static String readMetrics(Address address) {
+    static String readMetrics(Address address) {
         try (InputStream input = URI.create("http://" + address + "/metrics")
                 .toURL()
                 .openConnection(Proxy.NO_PROXY)

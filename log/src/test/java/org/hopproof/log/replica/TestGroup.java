@@ -34,6 +34,7 @@ import org.hopproof.log.directory.Commands;
 import org.hopproof.log.directory.Directory;
 import org.hopproof.log.directory.Federation;
 import org.hopproof.log.directory.SigningKey;
+import org.hopproof.log.storage.CiphertextStore;
 import org.hopproof.log.storage.DiskMarker;
 import org.hopproof.log.storage.Peer;
 import org.hopproof.log.storage.RaftFile;
@@ -253,6 +254,9 @@ final class TestGroup implements AutoCloseable {
         Files.createDirectories(to);
         for (String name : List.of("raft.wal", "history.log", "history.index")) {
             Files.copy(from.resolve(name), to.resolve(name));
+        }
+        if (Files.exists(from.resolve(CiphertextStore.FILE_NAME))) {
+            Files.copy(from.resolve(CiphertextStore.FILE_NAME), to.resolve(CiphertextStore.FILE_NAME));
         }
     }
 

@@ -61,7 +61,7 @@ class VersionOneTest {
         try (DataDirectory data = DataDirectory.openOffline(path, empty.getFederation())) {
             RaftImage image = data.raftFile().getImage();
             DirectoryFeed feed = new DirectoryFeed(empty, data.history());
-            DirectoryStateMachine stateMachine = new DirectoryStateMachine(feed, data.history(), failure -> {});
+            LogStateMachine stateMachine = new LogStateMachine(feed, data.history(), data.ciphertexts(), failure -> {});
             stateMachine.installSnapshot(image.snapshot().getIndex(), List.of(image.getSnapshotBytes()));
             assertThat(feed.getDirectory().getHeight()).isBetween(1L, 16L);
             for (LogEntry entry : image.entries()) {

@@ -6,9 +6,11 @@ import io.microraft.model.impl.DefaultRaftModelFactory;
 import io.microraft.model.message.RaftMessage;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.function.Function;
 import org.hopproof.core.BadInputException;
@@ -19,6 +21,14 @@ import org.hopproof.log.directory.Directory;
 import org.hopproof.log.directory.DirectoryEditor;
 import org.hopproof.log.directory.HostRoute;
 import org.hopproof.log.directory.NetworkKeys;
+import org.hopproof.log.register.CiphertextHash;
+import org.hopproof.log.register.LogEditor;
+import org.hopproof.log.register.LogRequest;
+import org.hopproof.log.register.LogState;
+import org.hopproof.log.register.RegisterRead;
+import org.hopproof.log.register.RegisterTable;
+import org.hopproof.log.register.Transaction;
+import org.hopproof.log.register.Writers;
 import org.hopproof.log.storage.Peer;
 import org.hopproof.log.storage.RaftCodec;
 import org.hopproof.log.storage.RaftImage;
@@ -63,6 +73,7 @@ class DecoderFuzzTest {
                 current -> Commands.commit(current, 1, keys, 2, 3, new byte[32]),
                 current -> Commands.raiseSecuritySequence(current, 1, keys, 0, 5),
                 current -> Commands.removeStandby(current, 1, keys, HOST.fingerprint()),
+                current -> Commands.unbindHost(current, 1, keys, standby),
                 current -> Commands.addRelays(current, log.getFederationKey(), List.of(HOST)),
                 current -> Commands.removeRelay(current, log.getFederationKey(), HOST.fingerprint()));
         for (Function<Directory, Command> factory : factories) {
@@ -109,16 +120,44 @@ class DecoderFuzzTest {
     }
 
     @Test
+    void everyDecodedTransactionIsExecutedWithoutAnExceptionAndEncodesStably() {
+        Fingerprint sender = HOST.fingerprint();
+        Transaction transaction = new Transaction(
+                1,
+                null,
+                Writers.of(sender),
+                new byte[8],
+                commands.subList(2, 5),
+                SessionGrant.sign(log.getFederation(), 1, keys.getSigner(), sender));
+        fuzzDecoder(RegisterCodec.encodeTransactions(List.of(transaction)), input -> {
+            List<LogRequest> requests =
+                    RegisterCodec.decodeTransactions(Binary.readFixed(input, input.readableBytes())).stream()
+                            .<LogRequest>map(decoded -> new LogRequest.Write(sender, decoded))
+                            .toList();
+            try {
+                LogEditor editor = new LogEditor(new LogState(admitted, RegisterTable.EMPTY));
+                editor.executeEntry(
+                        EntryCodec.decodeEntry(EntryCodec.joinRequests(List.of(EntryCodec.encodeRequests(requests)))));
+                return SnapshotCodec.decodeState(SnapshotCodec.encodeState(editor.build()));
+            } catch (RuntimeException e) {
+                throw new AssertionError("a decoded transaction failed later", e);
+            }
+        });
+    }
+
+    @Test
     void syncResponses() {
-        List<byte[]> deltas = log.getBlocks().stream()
-                .skip(1)
-                .map(block -> Binary.encode(block.toDelta()::writeTo))
-                .toList();
+        ByteBuf deltas = Unpooled.buffer();
+        log.getBlocks().stream().skip(1).forEach(block -> block.toDelta().writeTo(deltas));
         SyncResponse response = new SyncResponse(
-                admitted.getHead(), log.getDirectory().getHead(), Binary.encode(admitted::writeTo), deltas);
+                new DirectoryUpdate(
+                        admitted.getHead(), log.getDirectory().getHead(), Binary.encode(admitted::writeTo), deltas),
+                true,
+                Map.of(1, new RegisterRead.Present(CiphertextHash.ZERO, Writers.of(HOST.fingerprint()), new byte[4])));
+
         fuzzDecoder(
                 ByteBufUtil.getBytes(response.toBuffer()),
-                input -> SyncResponse.readFrom(input).applyTo(admitted));
+                input -> SyncResponse.readFrom(input).update().applyTo(admitted));
         fuzzDecoder(Binary.encode(log.getDirectory()::writeTo), Directory::readFrom);
     }
 

@@ -41,7 +41,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class RpcServer<M extends Enum<M>> extends FrameHandler {
     /** The limit on a host's request. */
-    public static final int MAX_CLIENT_PAYLOAD_LENGTH = 1 << 20;
+    public static final int MAX_CLIENT_PAYLOAD_LENGTH = 4 << 20;
 
     public enum Access {
         NONE,

@@ -8,25 +8,26 @@ import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.hopproof.log.directory.Block;
-import org.hopproof.log.directory.Command;
-import org.hopproof.log.directory.Directory;
-import org.hopproof.log.directory.DirectoryEditor;
-import org.hopproof.log.directory.Outcome;
+import org.hopproof.log.register.LogEditor;
+import org.hopproof.log.register.LogRequest;
+import org.hopproof.log.register.LogState;
+import org.hopproof.log.storage.CiphertextStore;
 import org.hopproof.log.storage.HistoryFile;
 import org.hopproof.log.storage.RaftImage;
-import org.hopproof.net.Binary;
+import org.hopproof.log.wire.EntryCodec;
+import org.hopproof.log.wire.SnapshotCodec;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Applies committed entries on the Raft thread, stores their blocks and publishes the directories to the feed.
+ * Applies committed entries on the Raft thread, stores their blocks and ciphertexts, and publishes the states to the feed.
  *
- * <p>Building and hashing a directory takes time linear in its size. After a start, Raft commits all stored entries in
+ * <p>Building a directory takes time linear in its size. After a start, Raft commits all stored entries in
  * one task, during which a leader sends no heartbeat, so those entries share one directory. Every later block gets its
  * own, because a client may ask for the digest of any height that another replica has served.
  */
-final class DirectoryStateMachine implements StateMachine {
+final class LogStateMachine implements StateMachine {
     enum Query {
-        HEIGHT
+        APPLIED_INDEX
     }
 
     private interface Step<T> {
@@ -37,6 +38,7 @@ final class DirectoryStateMachine implements StateMachine {
 
     private final DirectoryFeed feed;
     private final HistoryFile history;
+    private final CiphertextStore ciphertexts;
     private final Consumer<Throwable> failureHandler;
     private final List<Block> unpublishedBlocks = new ArrayList<>();
 
@@ -46,18 +48,21 @@ final class DirectoryStateMachine implements StateMachine {
     private PreparedReplay prepared = new PreparedReplay();
     private long preparedSnapshotIndex;
     private LongConsumer entryObserver = index -> {};
-    private DirectoryEditor editor;
+    private LogEditor editor;
+    private long appliedIndex;
     private long lastStoredIndex;
     private Executor raftThread = Runnable::run;
     private long appliedByteCount;
     private volatile boolean isSnapshotDue;
     private boolean hasFailed;
 
-    DirectoryStateMachine(DirectoryFeed feed, HistoryFile history, Consumer<Throwable> failureHandler) {
+    LogStateMachine(
+            DirectoryFeed feed, HistoryFile history, CiphertextStore ciphertexts, Consumer<Throwable> failureHandler) {
+        this.ciphertexts = ciphertexts;
         this.feed = feed;
         this.history = history;
         this.failureHandler = failureHandler;
-        editor = new DirectoryEditor(feed.getDirectory());
+        editor = new LogEditor(feed.getState());
     }
 
     /** Executes the entries of {@code image} ahead of Raft, on the calling thread. Call it before Raft starts. */
@@ -106,39 +111,44 @@ final class DirectoryStateMachine implements StateMachine {
     public Object runOperation(long commitIndex, Object operation) {
         return runStep(
                 commitIndex,
-                () -> operation == Query.HEIGHT ? readHeight() : applyEntry(commitIndex, (byte[]) operation));
+                () -> operation == Query.APPLIED_INDEX
+                        ? readAppliedIndex()
+                        : applyEntry(commitIndex, (byte[]) operation));
     }
 
-    private long readHeight() {
-        publishBlocks();
-        return feed.getDirectory().getHeight();
+    /** The commit index would not do: it may be that of a membership change, which no state machine sees. */
+    private long readAppliedIndex() {
+        publishEntries();
+        return appliedIndex;
     }
 
-    private List<Outcome> applyEntry(long commitIndex, byte[] entry) throws IOException {
+    private List<LogRequest.Result> applyEntry(long commitIndex, byte[] entry) throws IOException {
         entryObserver.accept(commitIndex);
-        boolean isPublishScheduled = !unpublishedBlocks.isEmpty();
+        boolean isPublishScheduled = hasUnpublishedEntries();
         PreparedReplay.Result result = prepared.takeResult(entry);
-        List<Outcome> outcomes = executeEntry(entry, result);
+        List<LogRequest.Result> results = executeEntry(entry, result);
+        appliedIndex = commitIndex;
         // With a replica list that is older than Raft's voters, a leader would undo a replacement.
-        if (result != null && result.directory() != null) {
-            publishDirectory(result.directory());
+        if (result != null && result.state() != null) {
+            publishState(result.state());
         } else if (commitIndex >= lastStoredIndex || editor.hasChangedReplicas()) {
-            publishBlocks();
+            publishEntries();
         } else if (!isPublishScheduled) {
             // The commit index stays below lastStoredIndex if the leader has truncated this replica's log.
-            raftThread.execute(this::publishBlocks);
+            raftThread.execute(this::publishEntries);
         }
-        return outcomes;
+        return results;
     }
 
-    /** The feed shows the result after {@link #publishBlocks}. */
-    private List<Outcome> executeEntry(byte[] entry, PreparedReplay.@Nullable Result result) throws IOException {
+    /** The feed shows the result after {@link #publishEntries}. */
+    private List<LogRequest.Result> executeEntry(byte[] entry, PreparedReplay.@Nullable Result result)
+            throws IOException {
         appliedByteCount += entry.length;
         isSnapshotDue = appliedByteCount > MAX_BYTES_PER_SNAPSHOT;
-        DirectoryEditor.Execution execution;
+        LogEditor.Execution execution;
         if (result == null) {
             executeSkippedEntries();
-            execution = editor.executeCommands(decodeEntry(entry));
+            execution = editor.executeEntry(EntryCodec.decodeEntry(entry));
         } else {
             skippedEntries.add(entry);
             execution = result.execution();
@@ -148,48 +158,45 @@ final class DirectoryStateMachine implements StateMachine {
             history.appendBlock(block);
             unpublishedBlocks.add(block);
         }
-        return execution.outcomes();
+        execution.ciphertexts().forEach(ciphertext -> ciphertexts.addCiphertext(ciphertext.hash(), ciphertext.bytes()));
+        return execution.results();
     }
 
-    private void publishBlocks() {
-        if (!hasFailed && !unpublishedBlocks.isEmpty()) {
+    private boolean hasUnpublishedEntries() {
+        return appliedIndex != feed.getAppliedIndex();
+    }
+
+    private void publishEntries() {
+        if (!hasFailed && hasUnpublishedEntries()) {
             executeSkippedEntries();
-            publishDirectory(editor.build());
+            publishState(editor.build());
         }
     }
 
-    private void publishDirectory(Directory directory) {
-        if (!unpublishedBlocks.isEmpty()) {
-            feed.publishBlocks(directory, unpublishedBlocks);
-        }
+    private void publishState(LogState state) {
+        feed.publishEntries(appliedIndex, state, unpublishedBlocks);
         resetEditor();
     }
 
     private void executeSkippedEntries() {
-        skippedEntries.forEach(entry -> editor.executeCommands(decodeEntry(entry)));
+        skippedEntries.forEach(entry -> editor.executeEntry(EntryCodec.decodeEntry(entry)));
         skippedEntries.clear();
     }
 
     private void resetEditor() {
         unpublishedBlocks.clear();
         skippedEntries.clear();
-        editor = new DirectoryEditor(feed.getDirectory());
-    }
-
-    static byte[] encodeEntry(List<Command> commands) {
-        return Binary.encode(output -> Binary.writeList(output, commands, Command::writeTo));
-    }
-
-    static List<Command> decodeEntry(byte[] entry) {
-        return Binary.decode(entry, input -> Binary.readList(input, Command::readFrom));
+        editor = new LogEditor(feed.getState());
     }
 
     @Override
     public void takeSnapshot(long commitIndex, Consumer<Object> chunkConsumer) {
         chunkConsumer.accept(runStep(commitIndex, () -> {
-            publishBlocks();
+            publishEntries();
             history.syncFiles();
-            return Binary.encode(feed.getDirectory()::writeTo);
+            ciphertexts.flush();
+            ciphertexts.startGeneration(feed.getState().registers().listRegisters());
+            return SnapshotCodec.encodeState(feed.getState());
         }));
         appliedByteCount = 0;
         isSnapshotDue = false;
@@ -201,7 +208,10 @@ final class DirectoryStateMachine implements StateMachine {
             if (commitIndex != preparedSnapshotIndex) {
                 prepared = new PreparedReplay();
             }
-            feed.publishSnapshot(Binary.decode((byte[]) chunks.get(0), Directory::readFrom));
+            LogState state = SnapshotCodec.decodeState((byte[]) chunks.get(0));
+            ciphertexts.startGeneration(state.registers().listRegisters());
+            appliedIndex = commitIndex;
+            feed.publishSnapshot(commitIndex, state);
             resetEditor();
             return editor;
         });
@@ -209,6 +219,6 @@ final class DirectoryStateMachine implements StateMachine {
 
     @Override
     public Object getNewTermOperation() {
-        return encodeEntry(List.of());
+        return EntryCodec.joinRequests(List.of());
     }
 }

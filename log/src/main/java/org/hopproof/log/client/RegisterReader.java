@@ -1,0 +1,67 @@
+package org.hopproof.log.client;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
+import org.hopproof.log.directory.Directory;
+import org.hopproof.log.register.CiphertextHash;
+import org.hopproof.log.register.RegisterQuery;
+import org.hopproof.log.register.RegisterRead;
+import org.hopproof.log.register.RegisterSync;
+import org.hopproof.log.wire.SyncRequest;
+import org.hopproof.log.wire.SyncResponse;
+
+/**
+ * One {@link RegisterClient#sync}. It asks with the digest first, and names the registers only if that differs. A long
+ * response ends early, so it repeats the queries with the hashes that it has received until one response confirms them
+ * all. Its steps run one at a time.
+ */
+final class RegisterReader {
+    /** {@code directory} is the result of the response's update. */
+    record Synced(Directory directory, SyncResponse response) {}
+
+    private final BiFunction<Directory, SyncRequest, CompletableFuture<Synced>> sender;
+    private final List<RegisterQuery> queries;
+    private final Map<Integer, RegisterRead> changes = new HashMap<>();
+
+    RegisterReader(BiFunction<Directory, SyncRequest, CompletableFuture<Synced>> sender, List<RegisterQuery> queries) {
+        this.sender = sender;
+        this.queries = List.copyOf(queries);
+    }
+
+    CompletableFuture<RegisterSync> readRegisters(Directory known) {
+        CiphertextHash digest = CiphertextHash.ZERO;
+        for (RegisterQuery query : queries) {
+            if (query.knownHash() == null) {
+                return sendQueries(known);
+            }
+            digest = digest.xor(query.knownHash());
+        }
+        return sendRequest(known, new SyncRequest(known.getHeight(), queries.isEmpty() ? null : digest, List.of()));
+    }
+
+    private CompletableFuture<RegisterSync> sendQueries(Directory known) {
+        List<RegisterQuery> current = queries.stream()
+                .map(query -> {
+                    // A register without a ciphertext is in every response in which it differs.
+                    if (changes.get(query.asn()) instanceof RegisterRead.Present present) {
+                        return new RegisterQuery(query.asn(), present.hash());
+                    }
+                    changes.remove(query.asn());
+                    return query;
+                })
+                .toList();
+        return sendRequest(known, new SyncRequest(known.getHeight(), null, current));
+    }
+
+    private CompletableFuture<RegisterSync> sendRequest(Directory known, SyncRequest request) {
+        return sender.apply(known, request).thenCompose(synced -> {
+            changes.putAll(synced.response().reads());
+            return synced.response().isConfirmed()
+                    ? CompletableFuture.completedFuture(new RegisterSync(synced.directory(), changes))
+                    : sendQueries(synced.directory());
+        });
+    }
+}

@@ -1,0 +1,35 @@
+package org.hopproof.log.wire;
+
+import io.netty.buffer.ByteBuf;
+import org.hopproof.core.BadInputException;
+import org.hopproof.log.directory.Block;
+import org.hopproof.log.directory.ChainHead;
+import org.hopproof.log.directory.Directory;
+import org.hopproof.log.directory.DirectoryEditor;
+import org.hopproof.net.Binary;
+
+/**
+ * What takes a mirror from its head to a replica's. The bytes are the same for every client at one height.
+ *
+ * @param ancestor the replica's head at the client's height, or its newest if that is lower; on a fork or a rollback it
+ *     differs from the client's
+ * @param snapshot an encoded directory to start from, or empty to start from the client's
+ * @param deltas the concatenated {@link Block.Delta}s that lead to {@code head}; readers use a duplicate of the buffer
+ */
+public record DirectoryUpdate(ChainHead ancestor, ChainHead head, byte[] snapshot, ByteBuf deltas) {
+    /** Returns the directory at {@code head}. The caller has checked that {@code known} is at {@code ancestor}. */
+    public Directory applyTo(Directory known) {
+        DirectoryEditor editor =
+                new DirectoryEditor(snapshot.length == 0 ? known : Binary.decode(snapshot, known::readSuccessor));
+        Binary.decode(deltas.duplicate(), input -> {
+            while (input.isReadable()) {
+                editor.applyBlock(Block.Delta.readFrom(input));
+            }
+            return editor;
+        });
+        if (!editor.getHead().equals(head)) {
+            throw new BadInputException("the blocks lead to " + editor.getHead() + ", not to the stated head " + head);
+        }
+        return editor.build();
+    }
+}

@@ -1,0 +1,34 @@
+package org.hopproof.log.wire;
+
+import java.util.List;
+import org.hopproof.log.proto.LogProto;
+import org.hopproof.log.register.CiphertextHash;
+import org.hopproof.log.register.RegisterQuery;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A linearizable read of the log. Without {@code queries} it is a head read, whose length is constant.
+ *
+ * @param registerDigest the XOR of the hashes that the client knows, or null if it asks about none by a digest
+ * @param queries the registers to read, after the digest was not confirmed
+ */
+public record SyncRequest(long knownHeight, @Nullable CiphertextHash registerDigest, List<RegisterQuery> queries) {
+    public byte[] toBytes() {
+        return LogProto.SyncRequest.newBuilder()
+                .setKnownHeight(knownHeight)
+                .setRegisterDigest(RegisterCodec.encodeHash(registerDigest))
+                .addAllQueries(queries.stream().map(RegisterCodec::encodeQuery).toList())
+                .build()
+                .toByteArray();
+    }
+
+    public static SyncRequest fromBytes(byte[] payload) {
+        LogProto.SyncRequest message = Messages.parseMessage(LogProto.SyncRequest.parser(), payload);
+        return new SyncRequest(
+                message.getKnownHeight(),
+                RegisterCodec.decodeOptionalHash(message.getRegisterDigest()),
+                message.getQueriesList().stream()
+                        .map(RegisterCodec::decodeQuery)
+                        .toList());
+    }
+}
