@@ -1,5 +1,7 @@
 package org.hopproof.labcli.bench;
 
+import org.hopproof.core.BadInputException;
+import java.nio.file.Path;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
@@ -54,6 +56,10 @@ public final class BenchCommand {
 
     /** The options of every load scenario. */
     static final class RunOptions extends LabRunOptions {
+        @Option(names = "--topology", paramLabel = "FILE", description = "A CAIDA as-rel file, in place of --networks.")
+        @Nullable
+        Path topologyFile;
+
         @Option(names = "--relays", paramLabel = "N", description = "Relay processes (default: as for 'lab up').")
         @Nullable
         Integer relayCount;
@@ -130,6 +136,13 @@ public final class BenchCommand {
     }
 
     @Command(
+            name = "transit-failure",
+            description = "Routers hold their tables, the largest network fails, and all move to their backup paths.")
+    int runTransitFailure(@Mixin RunOptions options) throws IOException {
+        return runScenario(Scenario.TRANSIT_FAILURE, options);
+    }
+
+    @Command(
             name = "failover",
             description = "A mass reset, with standbys, in which one process fails. Variants: kill-host, pause-host,"
                     + " isolate-host, kill-relay, pause-relay, isolate-relay.")
@@ -150,6 +163,10 @@ public final class BenchCommand {
         options.load.applyTo(parameters);
         parameters.seed = options.seed;
         parameters.networkCount = options.networkCount;
+        parameters.topologyFile = options.topologyFile;
+        if (options.topologyFile != null && spec.commandLine().getParseResult().subcommand().hasMatchedOption("--networks")) {
+            throw new BadInputException("--topology and --networks exclude each other");
+        }
         parameters.hostCount = options.hostCount;
         parameters.relayCount = options.relayCount;
         parameters.standbyCount = options.standbyCount;

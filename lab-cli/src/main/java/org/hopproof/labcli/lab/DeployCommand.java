@@ -1,5 +1,7 @@
 package org.hopproof.labcli.lab;
 
+import org.hopproof.core.BadInputException;
+import java.util.Objects;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
@@ -45,8 +47,13 @@ public final class DeployCommand {
                 description = "One machine a line: ADDRESS[:PORT] [host] [log] [relay] [site=NAME].")
         Path machineFile;
 
-        @Option(names = "--networks", required = true, paramLabel = "N", description = "The size of the topology.")
-        int networkCount;
+        @Option(names = "--networks", paramLabel = "N", description = "The size of the generated topology.")
+        @Nullable
+        Integer networkCount;
+
+        @Option(names = "--topology", paramLabel = "FILE", description = "A CAIDA as-rel file, in place of --networks.")
+        @Nullable
+        Path topologyFile;
 
         @Option(names = "--seed", paramLabel = "S", description = "The seed of the topology (default: 1).")
         long seed = 1;
@@ -106,7 +113,11 @@ public final class DeployCommand {
     void createDeployment(@Mixin CommonOptions common, @Mixin CreateOptions options, @Mixin HostOptions hostOptions)
             throws IOException {
         Deployment.Settings settings = new Deployment.Settings();
-        settings.networkCount = options.networkCount;
+        if ((options.networkCount == null) == (options.topologyFile == null)) {
+            throw new BadInputException("give either --networks or --topology");
+        }
+        settings.networkCount = Objects.requireNonNullElse(options.networkCount, 0);
+        settings.topologyFile = options.topologyFile;
         settings.seed = options.seed;
         settings.condition = Labels.parse(LoadCondition.class, "--condition", options.condition);
         settings.standbyCount = options.standbyCount;
@@ -115,7 +126,7 @@ public final class DeployCommand {
         settings.listenHost = options.listenHost;
         settings.hostConfigurer = hostOptions.createConfigurer();
         List<Machine> machines = Machine.readList(options.machineFile);
-        spec.commandLine().getErr().println("Creating the keys of " + options.networkCount + " networks");
+        spec.commandLine().getErr().println("Creating the networks' keys");
         Deployment deployment = Deployment.create(common.directory, machines, settings);
         PrintWriter output = spec.commandLine().getOut();
         if (common.isJson) {

@@ -50,10 +50,19 @@ final class DeployMergeCommand implements Callable<Integer> {
             description = "The worst machines to list for each phase (default: 5).")
     private int outlierCount = 5;
 
+    @Option(
+            names = "--relay-mbit",
+            paramLabel = "RATE",
+            description = "What a relay's machine can send, in Mbit/s. Adds that limit to each phase.")
+    private double relayMegabits;
+
     @Override
     public Integer call() throws IOException {
         if (outlierCount < 0) {
             throw new BadInputException("--outliers " + outlierCount + " is negative");
+        }
+        if (!(relayMegabits >= 0)) {
+            throw new BadInputException("--relay-mbit " + relayMegabits + " is not positive");
         }
         List<WorkerReport> reports = new ArrayList<>();
         for (Path file : reportFiles) {
@@ -63,7 +72,7 @@ final class DeployMergeCommand implements Callable<Integer> {
         MergedRun run = MergedRun.merge(deployment, reports, deployment.selectMachines(excludedNames));
         PrintWriter output = spec.commandLine().getOut();
         if (common.isJson) {
-            ObjectNode object = ReportFormat.toJson(run.report())
+            ObjectNode object = ReportFormat.toJson(run.report(), relayMegabits)
                     .putPOJO("lost_machines", run.lostMachines())
                     .putPOJO("missing_machines", run.missingMachines())
                     .putPOJO("excluded_machines", run.excludedMachines())
@@ -80,7 +89,7 @@ final class DeployMergeCommand implements Callable<Integer> {
             output.println(Json.MAPPER.writeValueAsString(object));
         } else {
             run.breakdowns().forEach(phase -> phase.toLines(outlierCount).forEach(output::println));
-            ReportFormat.toLines(run.report()).forEach(output::println);
+            ReportFormat.toLines(run.report(), relayMegabits).forEach(output::println);
             output.println("%d machines reported, %d excluded, %d lost as planned, %d missing; %d verifiers are used"
                     .formatted(
                             reports.size(),

@@ -1,5 +1,6 @@
 package org.hopproof.lab.bench;
 
+import org.hopproof.lab.topology.TopologyFiles;
 import java.io.IOException;
 import java.util.List;
 import java.util.Objects;
@@ -20,10 +21,10 @@ public final class Bench {
 
     private Bench() {}
 
-    /** Generates a topology, starts a lab for it, runs the scenario and stops the lab. */
+    /** Generates or reads a topology, starts a lab for it, runs the scenario and stops the lab. */
     public static BenchReport runInNewLab(BenchParameters parameters) throws IOException {
         parameters.validate();
-        Topology topology = parameters.condition.generateTopology(parameters.networkCount, parameters.seed);
+        Topology topology = parameters.condition.createTopology(parameters.topologyFile, parameters.networkCount, parameters.seed);
         LabOptions options = new LabOptions();
         boolean needsMoreHosts = parameters.hostCount == 0
                 && (parameters.scenario == Scenario.RESET_FAILURE || parameters.scenario == Scenario.FAILOVER);
@@ -82,6 +83,7 @@ public final class Bench {
                 case RESET_FAILURE -> FaultScenarios.runResetFailure(run);
                 case FAILOVER -> FaultScenarios.runFailover(run);
                 case ROLLING_RESTART -> FaultScenarios.runRollingRestart(run);
+                case TRANSIT_FAILURE -> TransitFailure.run(run);
                 case HUB_CHANGE -> HubChange.run(run);
             }
         }

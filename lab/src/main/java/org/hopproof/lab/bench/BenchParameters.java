@@ -1,5 +1,6 @@
 package org.hopproof.lab.bench;
 
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -16,6 +17,9 @@ public final class BenchParameters {
 
     /** The size of the generated topology. A worker uses the topology of its cluster instead. */
     public int networkCount = Scenario.FULL_NETWORK_COUNT;
+
+    /** An as-rel file that replaces the generated topology. */
+    public @Nullable Path topologyFile;
 
     public long seed;
 
@@ -119,8 +123,11 @@ public final class BenchParameters {
             throw new BadInputException(
                     "hub-change cannot run with a fault of " + faults.get(0).processName());
         }
-        if (scenario == Scenario.HUB_CHANGE && condition == LoadCondition.STRIPPED) {
-            throw new BadInputException("hub-change cannot run in the condition " + condition);
+        if ((scenario == Scenario.HUB_CHANGE || scenario == Scenario.TRANSIT_FAILURE) && condition == LoadCondition.STRIPPED) {
+            throw new BadInputException(scenario.getName() + " cannot run in the condition " + condition);
+        }
+        if (scenario == Scenario.TRANSIT_FAILURE && durationSeconds > 0) {
+            throw new BadInputException("transit-failure takes no duration; the tables and the rate determine it");
         }
         if (scenario == Scenario.RESET_FAILURE && hostCount > 0 && hostCount < 3) {
             throw new BadInputException(

@@ -22,7 +22,7 @@ public record BenchReport(
         int coreCount,
         List<PhaseReport> phases) {
 
-    public static final int FORMAT_VERSION = 3;
+    public static final int FORMAT_VERSION = 4;
 
     public BenchReport {
         if (formatVersion != FORMAT_VERSION) {

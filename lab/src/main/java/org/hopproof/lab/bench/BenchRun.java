@@ -73,6 +73,10 @@ final class BenchRun {
                 Stream.concat(faults.faults.stream(), Stream.of(addedFaults)).toList());
     }
 
+    BenchRun withoutFaults() {
+        return new BenchRun(context, parameters, List.of());
+    }
+
     /** Plans and submits a case for each combination of variant and rate. */
     void runCases(CasePlanner casePlanner) throws IOException {
         List<String> variants = parameters.getVariants().isEmpty() ? List.of("") : parameters.getVariants();

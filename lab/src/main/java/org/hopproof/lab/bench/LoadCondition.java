@@ -1,5 +1,9 @@
 package org.hopproof.lab.bench;
 
+import org.hopproof.lab.topology.TopologyFiles;
+import java.io.IOException;
+import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
 import com.fasterxml.jackson.annotation.JsonValue;
 import org.hopproof.core.Labels;
 import org.hopproof.lab.cluster.LinkToken;
@@ -22,7 +26,16 @@ public enum LoadCondition {
 
     /** Generates the topology whose policies a federation in this condition commits. */
     public Topology generateTopology(int networkCount, long seed) {
-        Topology topology = TopologyGenerator.generate(networkCount, seed);
+        return adaptTopology(TopologyGenerator.generate(networkCount, seed), seed);
+    }
+
+    /** Reads the as-rel {@code file}, or generates a topology if that is null. */
+    public Topology createTopology(@Nullable Path file, int networkCount, long seed) throws IOException {
+        return file == null ? generateTopology(networkCount, seed) : adaptTopology(TopologyFiles.readAsRel(file), seed);
+    }
+
+    /** Returns the policies that the networks of {@code topology} commit in this condition. */
+    private Topology adaptTopology(Topology topology, long seed) {
         return this == STRIPPED ? StrippedRoutes.omitCustomers(topology, seed) : topology;
     }
 

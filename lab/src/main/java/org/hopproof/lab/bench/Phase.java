@@ -1,5 +1,6 @@
 package org.hopproof.lab.bench;
 
+import org.hopproof.lab.workload.Workload.Operation;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
@@ -243,8 +244,12 @@ final class Phase {
         trackers.forEach(tracker -> decisionMicros.add(tracker.getDecisionMicros()));
         List<TrafficReport> trafficReports = new ArrayList<>();
         for (int index = 0; index < traffic.size(); index++) {
-            addFigures(traffic.get(index), loadReports.get(index));
-            trafficReports.add(TrafficReport.of(traffic.get(index), loadReports.get(index)));
+            if (traffic.get(index).operation() == Operation.WITHDRAW) {
+                sums.merge("withdrawals", (long) traffic.get(index).getSize(), Long::sum);
+            } else {
+                addFigures(traffic.get(index), loadReports.get(index));
+                trafficReports.add(TrafficReport.of(traffic.get(index), loadReports.get(index)));
+            }
         }
         return new PhaseReport(
                 name,
@@ -257,7 +262,28 @@ final class Phase {
                 maxima,
                 limits,
                 computeShares(usage),
-                TrafficReport.encodeHistogram(decisionMicros));
+                TrafficReport.encodeHistogram(decisionMicros),
+                Math.round(1e3 * getSeconds()),
+                sumByHost(loadReports),
+                List.of(meter.getMachineUsage()));
+    }
+
+    private Map<String, HostLoad> sumByHost(List<LoadReport> loadReports) {
+        Map<String, HostLoad> loads = new LinkedHashMap<>();
+        for (LoadReport report : loadReports) {
+            report.getRouterTotals().int2ObjectEntrySet().forEach(entry -> {
+                LoadReport.RouterTotals totals = entry.getValue();
+                if (totals.resultCount > 0) {
+                    HostLoad load = new HostLoad(
+                            totals.resultCount,
+                            totals.missCount,
+                            TimeUnit.NANOSECONDS.toMillis(totals.lastResultNanos),
+                            run.faults.isPrimaryLost(run.topology.findIndex(entry.getIntKey())));
+                    loads.merge(run.cluster.getHostName(entry.getIntKey()), load, HostLoad::merge);
+                }
+            });
+        }
+        return loads;
     }
 
     /** Each share has its goal only in the conditions that it describes. */

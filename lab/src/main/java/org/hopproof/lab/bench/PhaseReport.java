@@ -14,6 +14,8 @@ import java.util.stream.Stream;
  * @param maxima figures of the scenario for which the largest value of any worker counts
  * @param limits the highest passing values of some of those figures
  * @param decisionMicros a compressed histogram of the time from the schedule to the first decided verdict of each watched route
+ * @param offeredMillis the time over which the updates were scheduled
+ * @param hostLoads by the name of the host
  */
 public record PhaseReport(
         String name,
@@ -26,7 +28,10 @@ public record PhaseReport(
         Map<String, Long> maxima,
         Map<String, Long> limits,
         Map<String, Share> shares,
-        byte[] decisionMicros) {
+        byte[] decisionMicros,
+ long offeredMillis,
+ Map<String, HostLoad> hostLoads,
+ List<MachineUsage> machines) {
     public static final String PROVER_SHARE = "questions_at_provers";
 
     public static final String START_DELAY = "start_delay_ms";
@@ -89,6 +94,9 @@ public record PhaseReport(
                 Merges.mergeMaps(maxima, other.maxima, Long::max),
                 limits,
                 Merges.mergeMaps(shares, other.shares, Share::merge),
-                TrafficReport.mergeHistograms(decisionMicros, other.decisionMicros));
+                TrafficReport.mergeHistograms(decisionMicros, other.decisionMicros),
+ Math.max(offeredMillis, other.offeredMillis),
+ Merges.mergeMaps(hostLoads, other.hostLoads, HostLoad::merge),
+ Stream.concat(machines.stream(), other.machines.stream()).toList());
     }
 }

@@ -23,12 +23,17 @@ public final class ReportFormat {
     private ReportFormat() {}
 
     public static ObjectNode toJson(BenchReport report) {
+        return toJson(report, 0);
+    }
+
+    /** @param relayMegabits see {@link TimeTable#of} */
+    public static ObjectNode toJson(BenchReport report, double relayMegabits) {
         ObjectNode json = Json.MAPPER.valueToTree(report);
         json.put("wrong_count", report.sumWrongCounts());
         report.findFailures().forEach(json.putArray("failures")::add);
         json.put("summary", summarizeRun(report));
         ArrayNode phases = json.putArray("phases");
-        report.phases().forEach(phase -> phases.add(toJson(phase)));
+        report.phases().forEach(phase -> phases.add(toJson(phase).putPOJO("time_table", TimeTable.of(phase, relayMegabits))));
         return json;
     }
 
@@ -102,6 +107,11 @@ public final class ReportFormat {
 
     /** Returns the text for people; its last line summarizes the run. */
     public static List<String> toLines(BenchReport report) {
+        return toLines(report, 0);
+    }
+
+    /** @param relayMegabits see {@link TimeTable#of} */
+    public static List<String> toLines(BenchReport report, double relayMegabits) {
         List<String> lines = new ArrayList<>();
         lines.add(report.describeRun() + ", " + report.coreCount() + " cores");
         for (PhaseReport phase : report.phases()) {
@@ -110,6 +120,7 @@ public final class ReportFormat {
             phase.traffic().forEach(traffic -> addTraffic(traffic, lines));
             addAnswers(phase, lines);
             addUsage(phase, lines);
+            lines.addAll(TimeTable.of(phase, relayMegabits).toLines());
             phase.collectFigures()
                     .forEach((name, value) -> lines.add(format("  %s: %,d", name.replace('_', ' '), value)));
             phase.wrongExamples().forEach(example -> lines.add("  WRONG: " + example));

@@ -1,5 +1,10 @@
 package org.hopproof.lab.bench;
 
+import org.hopproof.lab.bench.MachineUsage.ProcessUsage;
+import org.hopproof.lab.cluster.ProcessFigures;
+import org.hopproof.lab.cluster.MachineTimes;
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
@@ -19,17 +24,9 @@ import org.hopproof.lab.cluster.ProcessStatus;
 /** Measures the processes of this machine over an interval. Not thread-safe. */
 public final class ResourceMeter {
 
-    private static final int MILLIS_PER_TICK = 10;
-
-    /** The columns user, nice, system, irq and softirq of /proc/stat. */
-    private static final List<Integer> BUSY_COLUMNS = List.of(1, 2, 3, 6, 7);
-
-    private static final int STEAL_COLUMN = 8;
-
     private record OwnCounters(
-            long nanos, long cpuMillis, long gcMillis, long compilationMillis, long machineMillis, long stolenMillis) {
+            long nanos, long cpuMillis, long gcMillis, long compilationMillis, MachineTimes machine) {
         static OwnCounters read() throws IOException {
-            String[] columns = Files.readAllLines(Path.of("/proc/stat")).get(0).split(" +", -1);
             return new OwnCounters(
                     System.nanoTime(),
                     ProcessHandle.current()
@@ -39,26 +36,24 @@ public final class ResourceMeter {
                             .toMillis(),
                     ProcessCounters.readGcMillis(),
                     ProcessCounters.readCompilationMillis(),
-                    BUSY_COLUMNS.stream()
-                            .mapToLong(column -> MILLIS_PER_TICK * Long.parseLong(columns[column]))
-                            .sum(),
-                    MILLIS_PER_TICK * Long.parseLong(columns[STEAL_COLUMN]));
+                    MachineTimes.read());
         }
     }
 
     private final Lab lab;
-    private final Map<Long, Map<Counter, Long>> startValuesByPid;
+    private final Map<Long, ProcessFigures> startValuesByPid;
     private final Map<Long, Long> cpuMillisByPid = new HashMap<>();
     private final Map<String, Long> cpuMillisByKind = new TreeMap<>();
     private final Map<String, Long> residentBytesByKind = new TreeMap<>();
     private OwnCounters startCounters;
+    private @Nullable MachineUsage machineUsage;
     private long hostStartBytes;
     private int unmeteredProcessCount;
 
     /** Reads the counters of the processes of {@code lab}, which must stay idle until {@link #start}. */
     public ResourceMeter(Lab lab) throws IOException {
         this.lab = lab;
-        startValuesByPid = lab.readCounters();
+        startValuesByPid = lab.readFigures();
         // A first sample loads the classes, so that the one just before the traffic is quick.
         sampleProcesses();
         startCounters = OwnCounters.read();
@@ -88,17 +83,22 @@ public final class ResourceMeter {
     public ResourceUsage stop(long elapsedNanos) throws IOException {
         OwnCounters counters = OwnCounters.read();
         sampleProcesses();
-        Map<Long, Map<Counter, Long>> endValuesByPid = lab.readCounters();
+        Map<Long, ProcessFigures> endValuesByPid = lab.readFigures();
         Map<Counter, Long> increases = new EnumMap<>(Counter.class);
         Map<Counter, Long> endValues = new EnumMap<>(Counter.class);
-        endValuesByPid.forEach((pid, values) -> values.forEach((counter, value) -> {
-            long startValue = startValuesByPid.getOrDefault(pid, Map.of()).getOrDefault(counter, 0L);
+        endValuesByPid.forEach((pid, values) -> values.counters().forEach((counter, value) -> {
+            long startValue = startValuesByPid.getOrDefault(pid, ProcessFigures.NONE).getValue(counter);
             increases.merge(counter, value - startValue, Long::sum);
             endValues.merge(counter, value, Long::sum);
         }));
         unmeteredProcessCount = (int) startValuesByPid.keySet().stream()
                 .filter(pid -> !endValuesByPid.containsKey(pid))
                 .count();
+        MachineTimes machineTimes = counters.machine.subtract(startCounters.machine);
+        machineUsage = new MachineUsage(
+                Runtime.getRuntime().availableProcessors(),
+                machineTimes,
+                lab.getProcesses().stream().map(process -> measureProcess(process, endValuesByPid)).toList());
         return new ResourceUsage(
                 TimeUnit.NANOSECONDS.toMillis(elapsedNanos),
                 increases,
@@ -108,12 +108,28 @@ public final class ResourceMeter {
                 hostStartBytes,
                 TimeUnit.NANOSECONDS.toMillis(counters.nanos - startCounters.nanos)
                         * Runtime.getRuntime().availableProcessors(),
-                counters.machineMillis - startCounters.machineMillis,
-                counters.stolenMillis - startCounters.stolenMillis,
+                machineTimes.userMillis() + machineTimes.kernelMillis(),
+                machineTimes.stolenMillis(),
                 counters.cpuMillis - startCounters.cpuMillis,
                 counters.gcMillis - startCounters.gcMillis,
                 counters.compilationMillis - startCounters.compilationMillis,
                 ManagementFactory.getMemoryMXBean().getHeapMemoryUsage().getUsed());
+    }
+
+    private ProcessUsage measureProcess(ProcessStatus process, Map<Long, ProcessFigures> endValuesByPid) {
+        ProcessFigures start = startValuesByPid.getOrDefault(process.pid(), ProcessFigures.NONE);
+        ProcessFigures end = endValuesByPid.getOrDefault(process.pid(), ProcessFigures.NONE);
+        Counter gcCounter = process.kind() == ProcessKind.HOST ? Counter.HOST_GC_MILLIS : Counter.RELAY_GC_MILLIS;
+        return new ProcessUsage(
+                process.name(),
+                process.kind(),
+                end.loops().subtract(start.loops()),
+                Math.max(0, end.getValue(gcCounter) - start.getValue(gcCounter)));
+    }
+
+    /** Returns the parts of the interval that {@link #stop} has ended. */
+    MachineUsage getMachineUsage() {
+        return Objects.requireNonNull(machineUsage);
     }
 
     /** Returns the number of processes whose counters {@link #stop} lacked, because they were killed or paused. */

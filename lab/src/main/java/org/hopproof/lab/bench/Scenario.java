@@ -16,6 +16,7 @@ public enum Scenario {
             300_000,
             5,
             List.of("kill-host", "pause-host", "isolate-host", "kill-relay", "pause-relay", "isolate-relay")),
+    TRANSIT_FAILURE(1_000_000, 5, List.of()),
     ROLLING_RESTART(20_000, 400, List.of()),
     HUB_CHANGE(20_000, 35, List.of("most-customers", "most-peers", "every-second"));
 

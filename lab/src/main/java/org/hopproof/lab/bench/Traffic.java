@@ -8,7 +8,7 @@ import org.hopproof.lab.workload.Workload.Operation;
 
 /**
  * The updates of {@code plan}, evenly spaced over an interval of a phase. Each traffic has its own line in the report.
- * Route ids count up from {@code firstRouteId}.
+ * Route ids count up from {@code firstRouteId}, unless that is {@link #PREFIX_ROUTE_IDS}.
  *
  * @param passingShare the share that must be decided in time; 0 where the scenario itself causes misses
  */
@@ -24,6 +24,9 @@ record Traffic(
 
     static final double NORMAL_PASSING_SHARE = 0.999;
 
+    /** The id of each route is its prefix, so a later update replaces the route. */
+    private static final long PREFIX_ROUTE_IDS = -1;
+
     Traffic(
             String name,
             UpdatePlan plan,
@@ -38,9 +41,15 @@ record Traffic(
         return new Traffic(name, plan, operation, 0, durationSeconds, NORMAL_PASSING_SHARE);
     }
 
+    /** Returns traffic whose route ids are the prefixes. */
+    static Traffic ofPrefixes(
+            String name, UpdatePlan plan, Operation operation, double startSeconds, double durationSeconds) {
+        return new Traffic(name, plan, operation, startSeconds, durationSeconds, NORMAL_PASSING_SHARE, PREFIX_ROUTE_IDS);
+    }
+
     /** Returns traffic with the same interval and operation. */
     Traffic derive(String newName, UpdatePlan newPlan, double newPassingShare) {
-        return new Traffic(newName, newPlan, operation, startSeconds, durationSeconds, newPassingShare);
+        return new Traffic(newName, newPlan, operation, startSeconds, durationSeconds, newPassingShare, Math.min(0, firstRouteId));
     }
 
     /** Returns the parts of a phase with route ids that do not overlap. */
@@ -55,7 +64,7 @@ record Traffic(
                     part.startSeconds,
                     part.durationSeconds,
                     part.passingShare,
-                    nextId));
+                    part.firstRouteId == PREFIX_ROUTE_IDS ? PREFIX_ROUTE_IDS : nextId));
             nextId += part.getSize();
         }
         return numbered;
@@ -80,6 +89,6 @@ record Traffic(
 
     @Override
     public long getRouteId(int index) {
-        return firstRouteId + index;
+        return firstRouteId == PREFIX_ROUTE_IDS ? plan.getPrefix(index) : firstRouteId + index;
     }
 }

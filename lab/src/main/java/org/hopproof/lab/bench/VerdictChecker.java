@@ -92,14 +92,20 @@ final class VerdictChecker {
     }
 
     void recordError(UpdatePlan plan, int index, String error) {
-        if (wrongCount.incrementAndGet() <= MAX_EXAMPLE_COUNT) {
+        recordError(() -> {
             Update update = new Update();
             plan.readUpdate(index, update);
             String path = Arrays.stream(update.path, 0, update.pathLength)
                     .mapToObj(Integer::toUnsignedString)
                     .collect(Collectors.joining(" "));
-            examples.add("verifier " + Asn.format(plan.getVerifier(index)) + ", role " + Labels.format(update.role)
-                    + ", path " + path + ": " + error);
+            return "verifier " + Asn.format(plan.getVerifier(index)) + ", role " + Labels.format(update.role)
+                    + ", path " + path + ": " + error;
+        });
+    }
+
+    void recordError(Supplier<String> description) {
+        if (wrongCount.incrementAndGet() <= MAX_EXAMPLE_COUNT) {
+            examples.add(description.get());
         }
     }
 

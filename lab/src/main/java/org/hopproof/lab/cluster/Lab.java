@@ -1,5 +1,6 @@
 package org.hopproof.lab.cluster;
 
+import java.util.stream.Collectors;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.io.IOException;
@@ -244,7 +245,12 @@ public final class Lab implements Cluster, AutoCloseable {
 
     /** Returns the present counters of each live process that this lab has not paused, by pid. */
     public Map<Long, Map<Counter, Long>> readCounters() throws IOException {
-        return group.readCounters();
+        return readFigures().entrySet().stream().collect(Collectors.toMap(Map.Entry::getKey, entry -> entry.getValue().counters()));
+    }
+
+    /** Like {@link #readCounters}, with the times of the event loops. */
+    public Map<Long, ProcessFigures> readFigures() throws IOException {
+        return group.readFigures();
     }
 
     /** Returns the running replica that leads in the highest term; during an election there may be none. */

@@ -30,7 +30,7 @@ record LabFiles(Path directory) {
      * @param bundleCount the networks whose current bundle a relay holds
      * @param unstoredBundleCount the current bundles for which a relay has no memory
      * @param fillMillis the time from the end of a relay's warm-up to the last change of {@code bundleCount}
-     * @param counters as of the moment at which it applied {@code faultGeneration}
+     * @param figures as of the moment at which it applied {@code faultGeneration}
      */
     record Report(
             ProcessId process,
@@ -43,7 +43,7 @@ record LabFiles(Path directory) {
             int unstoredBundleCount,
             long fillMillis,
             long faultGeneration,
-            Map<Counter, Long> counters) {}
+            ProcessFigures figures) {}
 
     /** File locks belong to the whole JVM, so its threads take turns here first. */
     private static final Object FAULTS_MONITOR = new Object();

@@ -1,5 +1,9 @@
 package org.hopproof.lab.cluster;
 
+import org.hopproof.node.Host;
+import io.netty.channel.EventLoop;
+import java.util.function.IntPredicate;
+import java.util.List;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -45,7 +49,8 @@ public final class LabProcess {
     private volatile boolean hasStarted;
     private Faults faults = Faults.NONE;
     private byte[] faultBytes = {};
-    private Map<Counter, Long> counters = Map.of();
+    private ProcessFigures figures = ProcessFigures.NONE;
+    private @Nullable LoopSampler sampler;
     private int committedCount;
     private int bundleCount;
     private long fillMillis;
@@ -145,17 +150,30 @@ public final class LabProcess {
             faultBytes = currentBytes;
             faults = files.readFaults();
             injector.setFaults(faults);
-            counters = readCounters();
+            figures = readFigures();
         }
     }
 
-    private Map<Counter, Long> readCounters() {
-        NodeDaemon host = daemon;
+    /** The first request to a running daemon starts the sampler, which a lab without benchmarks or faults never needs. */
+    private ProcessFigures readFigures() throws IOException {
+        NodeDaemon node = daemon;
         RelayDaemon relayDaemon = relay;
-        if (host != null) {
-            return ProcessCounters.readHost(host.getHost());
+        if (node != null) {
+            Host host = node.getHost();
+            return new ProcessFigures(
+                    ProcessCounters.readHost(host),
+                    readLoopTimes(host.getTransport().getEventLoops(), host::isAwaitingAnswers));
         }
-        return relayDaemon != null ? ProcessCounters.readRelay(relayDaemon) : Map.of();
+        return relayDaemon == null
+                ? ProcessFigures.NONE
+                : new ProcessFigures(ProcessCounters.readRelay(relayDaemon), readLoopTimes(relayDaemon.getEventLoops(), index -> false));
+    }
+
+    private LoopTimes readLoopTimes(List<EventLoop> loops, IntPredicate isAwaitingAnswers) throws IOException {
+        if (sampler == null) {
+            sampler = new LoopSampler(loops, isAwaitingAnswers);
+        }
+        return sampler.readTimes();
     }
 
     private Report createReport() {
@@ -188,7 +206,7 @@ public final class LabProcess {
                     0,
                     0,
                     faults.generation(),
-                    counters);
+                    figures);
         }
         RelayDaemon relayDaemon = relay;
         if (relayDaemon != null) {
@@ -210,11 +228,11 @@ public final class LabProcess {
                     bundles.unstoredBundles(),
                     fillMillis,
                     faults.generation(),
-                    counters);
+                    figures);
         }
         boolean isReady = hasStarted && log != null && log.isReady();
         long leaderTerm = log != null && log.isLeader() ? log.getTerm() : 0;
-        return new Report(self, isReady, leaderTerm, 0, 0, 0, 0, 0, 0, faults.generation(), counters);
+        return new Report(self, isReady, leaderTerm, 0, 0, 0, 0, 0, 0, faults.generation(), figures);
     }
 
     /** A full disk is a fault for the daemon to handle, so it must not end the process here. */

@@ -221,10 +221,10 @@ final class ProcessGroup {
     }
 
     /** Returns the present counters of each live process that the lab has not paused, by pid. */
-    Map<Long, Map<Counter, Long>> readCounters() throws IOException {
+    Map<Long, ProcessFigures> readFigures() throws IOException {
         long generation =
                 files.updateFaults(faults -> faults.withRules(List.of())).generation();
-        Map<Long, Map<Counter, Long>> counters = new HashMap<>();
+        Map<Long, ProcessFigures> counters = new HashMap<>();
         for (ProcessControl control : controls.values()) {
             Polling.waitUntil(
                     control.getName() + " to report its counters",
@@ -232,7 +232,7 @@ final class ProcessGroup {
                     () -> control.checkPausedByLab() || checkFaultsApplied(control, generation));
             Report report = control.findReport().orElse(null);
             if (report != null && !control.checkPausedByLab()) {
-                counters.put(report.process().pid(), report.counters());
+                counters.put(report.process().pid(), report.figures());
             }
         }
         return counters;

@@ -1,5 +1,6 @@
 package org.hopproof.lab.deploy;
 
+import org.hopproof.lab.topology.TopologyFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -56,9 +57,17 @@ public record Deployment(
     private static final Pattern HOST_PERCENTAGE = Pattern.compile("hosts=([1-9][0-9]?)%");
     private static final String FILE_NAME = "deployment.json";
 
+    /** Only the load generators read this. */
+    static final String TOPOLOGY_FILE_NAME = "policies.jsonl";
+
+
     /** What {@link #create} writes. Not thread-safe. */
     public static final class Settings {
         public int networkCount;
+
+        /** An as-rel file that replaces the generated topology. */
+        public @Nullable Path topologyFile;
+
         public long seed;
         public LoadCondition condition = LoadCondition.DEFAULT;
 
@@ -81,11 +90,11 @@ public record Deployment(
         Binary.requireVersion("deployment", version, FORMAT_VERSION);
     }
 
-    /** Generates the topology and writes every machine's configuration and keys to an empty {@code directory}. */
+    /** Generates or reads the topology, and writes every machine's configuration and keys to an empty {@code directory}. */
     public static Deployment create(Path directory, List<Machine> machines, Settings settings) throws IOException {
         List<Machine> hosts = selectMachines(machines, ProcessKind.HOST);
         List<Machine> replicas = selectMachines(machines, ProcessKind.LOG);
-        Topology topology = settings.condition.generateTopology(settings.networkCount, settings.seed);
+        Topology topology = settings.condition.createTopology(settings.topologyFile, settings.networkCount, settings.seed);
         Provisioner.checkCounts(
                 topology,
                 hosts.size(),
@@ -117,6 +126,7 @@ public record Deployment(
                 hosts.stream().map(Machine::getHostAddresses).toList(),
                 replicas.stream().map(Machine::getReplicaAddress).toList(),
                 relayPlan);
+        TopologyFiles.writePolicies(topology, directory.resolve(TOPOLOGY_FILE_NAME));
         LinkTokenFile.write(directory, topology, hosts.size());
         Map<String, List<String>> processNames = new LinkedHashMap<>();
         addProcessNames(processNames, ProcessKind.HOST, hosts);
@@ -135,7 +145,7 @@ public record Deployment(
         }
         Deployment deployment = new Deployment(
                 FORMAT_VERSION,
-                settings.networkCount,
+                topology.getSize(),
                 settings.seed,
                 settings.condition,
                 provisioner.countSealingNetworks(layout),

@@ -1,5 +1,6 @@
 package org.hopproof.lab.deploy;
 
+import org.hopproof.lab.topology.TopologyFiles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -80,7 +81,7 @@ public final class Worker implements Cluster {
                 .findAny()
                 .orElseThrow(() -> new BadInputException(lab.getDirectory() + " is no machine of " + directory))
                 .getKey();
-        topology = deployment.condition().generateTopology(deployment.networkCount(), deployment.seed());
+        topology = TopologyFiles.readPolicies(directory.resolve(Deployment.TOPOLOGY_FILE_NAME));
         Path countFile = lab.getDirectory().resolve(USED_VERIFIERS_FILE);
         skippedVerifierCount = options.skippedVerifierCount() != null
                 ? options.skippedVerifierCount()

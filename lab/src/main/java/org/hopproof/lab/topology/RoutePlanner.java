@@ -23,6 +23,12 @@ public final class RoutePlanner {
     private static final int ORIGIN_BATCH_COUNT = 256;
     private static final int NO_ROUTE = -1;
 
+    @FunctionalInterface
+    private interface PathFinder {
+        /** Replaces {@code path} with the verifier's route to the selector's origin; returns false if there is none. */
+        boolean findPath(RouteSelector selector, int verifier, SplittableRandom random, IntArrayList path);
+    }
+
     private final Topology topology;
     private final RoutingGraph graph;
     private final PrefixTable prefixTable;
@@ -30,11 +36,20 @@ public final class RoutePlanner {
     private final double leakShare;
 
     public RoutePlanner(Topology topology, long seed, double leakShare) {
-        this.topology = topology;
+        this(new RoutingGraph(topology), new PrefixTable(topology.getSize(), seed), seed, leakShare);
+    }
+
+    private RoutePlanner(RoutingGraph graph, PrefixTable prefixTable, long seed, double leakShare) {
+        topology = graph.getTopology();
+        this.graph = graph;
+        this.prefixTable = prefixTable;
         this.seed = seed;
         this.leakShare = leakShare;
-        graph = new RoutingGraph(topology);
-        prefixTable = new PrefixTable(topology.getSize(), seed);
+    }
+
+    /** Returns a planner of the routes after {@code network} has lost all its links. */
+    public RoutePlanner excludeNetwork(int network) {
+        return new RoutePlanner(new RoutingGraph(topology, network), prefixTable, seed, leakShare);
     }
 
     public RoutingGraph getGraph() {
@@ -56,6 +71,32 @@ public final class RoutePlanner {
      * verifier originates the prefix or has no route to it.
      */
     public UpdatePlan planRoutes(int[] verifiers, int[] prefixes) {
+        return planRoutes(verifiers, prefixes, this::findPath);
+    }
+
+    /**
+     * Like {@link #planRoutes}, with the routes that a verifier tries while the failure of {@code network} spreads:
+     * those of its other providers that still contain it. {@code rank} counts them from 0.
+     */
+    public UpdatePlan planOutdatedRoutes(int[] verifiers, int[] prefixes, int network, int rank) {
+        return planRoutes(verifiers, prefixes, (selector, verifier, random, path) -> {
+            int neighbor = findPath(selector, verifier, random, path) ? path.getInt(0) : network;
+            int remainingCount = rank;
+            for (int provider : graph.getUpstreams(verifier)) {
+                if (provider != neighbor
+                        && selector.findRoute(provider, path)
+                        && path.contains(network)
+                        && !path.contains(verifier)
+                        && remainingCount-- == 0) {
+                    path.add(0, provider);
+                    return true;
+                }
+            }
+            return false;
+        });
+    }
+
+    private UpdatePlan planRoutes(int[] verifiers, int[] prefixes, PathFinder finder) {
         IndexGroups byOrigin =
                 new IndexGroups(prefixes.length, topology.getSize(), index -> prefixTable.getOrigin(prefixes[index]));
         // For each origin, records of role, path length and ASNs.
@@ -73,7 +114,7 @@ public final class RoutePlanner {
             for (int index : indices) {
                 recordOffsets[index] = previous >= 0 && verifiers[previous] == verifiers[index]
                         ? recordOffsets[previous]
-                        : appendRecord(selector, verifiers[index], origin, path, records);
+                        : appendRecord(finder, selector, verifiers[index], origin, path, records);
                 previous = index;
             }
             recordsByOrigin[origin] = records.toIntArray();
@@ -138,9 +179,9 @@ public final class RoutePlanner {
 
     /** Returns the offset of the appended record, or {@link #NO_ROUTE}. */
     private int appendRecord(
-            RouteSelector selector, int verifier, int origin, IntArrayList path, IntArrayList records) {
+            PathFinder finder, RouteSelector selector, int verifier, int origin, IntArrayList path, IntArrayList records) {
         SplittableRandom random = createRandom(verifier, origin);
-        if (!findPath(selector, verifier, random, path)) {
+        if (!finder.findPath(selector, verifier, random, path)) {
             return NO_ROUTE;
         }
         if (random.nextDouble() < PREPEND_SHARE) {

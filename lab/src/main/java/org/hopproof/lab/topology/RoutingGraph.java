@@ -19,6 +19,11 @@ public final class RoutingGraph {
     private final int[][] upstreams;
 
     public RoutingGraph(Topology topology) {
+        this(topology, -1);
+    }
+
+    /** Leaves out every link of the network {@code excluded}. */
+    RoutingGraph(Topology topology, int excluded) {
         this.topology = topology;
         int size = topology.getSize();
         providers = new int[size][];
@@ -27,11 +32,13 @@ public final class RoutingGraph {
                 providers,
                 index -> IntStream.of(topology.getPolicy(index).providers())
                         .map(topology::findIndex)
+                        .filter(neighbor -> index != excluded && neighbor != excluded)
                         .toArray());
         Arrays.parallelSetAll(
                 peers,
                 index -> IntStream.of(topology.getPolicy(index).peers())
                         .map(topology::findIndex)
+                        .filter(neighbor -> index != excluded && neighbor != excluded)
                         .filter(peer -> topology.getPolicy(peer).getRelation(topology.getAsn(index)) == Relation.PEER)
                         .toArray());
         IntArrayList[] customerLists = new IntArrayList[size];

@@ -15,6 +15,8 @@ public final class TrafficPatterns {
     private static final double PREFIX_ZIPF_EXPONENT = 0.9;
     private static final double VERIFIER_WEIGHT_EXPONENT = 0.75;
 
+    private static final int MAX_SAMPLED_PREFIX_COUNT = 32;
+
     private final RoutePlanner planner;
     private final RoutingGraph graph;
     private final PrefixTable prefixTable;
@@ -95,6 +97,31 @@ public final class TrafficPatterns {
                         + route / origins.length % prefixTable.getPrefixCount(origin);
             }
         });
+        return planner.planRoutes(updateVerifiers, updatePrefixes);
+    }
+
+    /**
+     * Plans a sample of each verifier's table, interleaved: up to {@code routeCount} routes to distinct prefixes. The
+     * origins are random, and each contributes up to {@value #MAX_SAMPLED_PREFIX_COUNT} prefixes, which share a path.
+     */
+    public UpdatePlan planSampledTables(int[] verifiers, int routeCount) {
+        int[][] tables = IntStream.of(verifiers)
+                .parallel()
+                .mapToObj(verifier -> {
+                    int[] origins = IntStream.range(0, graph.getSize()).toArray();
+                    Shuffles.shufflePrefix(origins, origins.length, planner.createRandom(verifier, -1));
+                    return IntStream.of(origins)
+                            .flatMap(origin -> IntStream.range(
+                                            0, Math.min(MAX_SAMPLED_PREFIX_COUNT, prefixTable.getPrefixCount(origin)))
+                                    .map(offset -> prefixTable.getFirstPrefix(origin) + offset))
+                            .limit(routeCount)
+                            .toArray();
+                })
+                .toArray(int[][]::new);
+        int[] updateVerifiers = new int[tables.length == 0 ? 0 : tables.length * tables[0].length];
+        int[] updatePrefixes = new int[updateVerifiers.length];
+        Arrays.parallelSetAll(updateVerifiers, index -> verifiers[index % tables.length]);
+        Arrays.parallelSetAll(updatePrefixes, index -> tables[index % tables.length][index / tables.length]);
         return planner.planRoutes(updateVerifiers, updatePrefixes);
     }
 

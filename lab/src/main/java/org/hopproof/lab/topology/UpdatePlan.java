@@ -89,6 +89,16 @@ public final class UpdatePlan {
         return topology.getAsn(verifiers[index]);
     }
 
+    /** Returns the network index of the update's verifier. */
+    public int getVerifierIndex(int index) {
+        return verifiers[index];
+    }
+
+    /** Returns the update's index in the {@link PrefixTable}. */
+    public int getPrefix(int index) {
+        return prefixes[index];
+    }
+
     /** Returns the distinct ASNs of the verifiers. */
     public IntStream getVerifiers() {
         BitSet distinct = new BitSet();

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** One event loop of a {@link LoadDriver}, with its own connection to each host. Every method runs on that loop. */
+/** One event loop of a {@link LoadDriver}, with its own connection to each host. Its routers are fixed once connected; all else runs on that loop. */
 final class DriverThread {
     private static final Logger LOG = LoggerFactory.getLogger(DriverThread.class);
     private static final int CHECK_INTERVAL_MILLIS = 100;
@@ -80,6 +80,10 @@ final class DriverThread {
         Throwable cause = failure.getCause() == null ? failure : failure.getCause();
         LOG.warn("a host has no session: {}", cause.getMessage());
         return null;
+    }
+
+    int getRouterCount() {
+        return routers.size();
     }
 
     SimulatedRouter getRouter(int slot) {

@@ -1,5 +1,7 @@
 package org.hopproof.lab.workload;
 
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import java.util.Arrays;
 import java.util.concurrent.TimeUnit;
 import org.HdrHistogram.Histogram;
@@ -12,10 +14,26 @@ public final class LoadReport {
     public static final long DEADLINE_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
     private static final long MAX_LATENCY_MICROS = TimeUnit.HOURS.toMicros(1);
 
+    /** The results of one router. */
+    public static final class RouterTotals {
+        public long resultCount;
+        public long missCount;
+
+        /** From the start of the run. */
+        public long lastResultNanos;
+
+        private void add(RouterTotals other) {
+            resultCount += other.resultCount;
+            missCount += other.missCount;
+            lastResultNanos = Math.max(lastResultNanos, other.lastResultNanos);
+        }
+    }
+
     private final Histogram latencyMicros = createHistogram();
     private final long[] verdictCounts = new long[Verdict.values().length];
     private final long[] reasonCounts = new long[Reason.values().length];
     private final MissTimeline timeline = new MissTimeline();
+    private final Int2ObjectMap<RouterTotals> totalsByVerifier = new Int2ObjectOpenHashMap<>();
     private long decidedInTimeCount;
     private long answeredInTimeCount;
     private long elapsedNanos;
@@ -27,7 +45,7 @@ public final class LoadReport {
         return new Histogram(MAX_LATENCY_MICROS, 2);
     }
 
-    void recordResult(Result result, long dueNanos, long latencyNanos) {
+    void recordResult(RouterTotals router, Result result, long dueNanos, long latencyNanos) {
         latencyMicros.recordValue(Math.min(latencyNanos / 1000, MAX_LATENCY_MICROS));
         verdictCounts[result.verdict.ordinal()]++;
         reasonCounts[result.reason.ordinal()]++;
@@ -37,6 +55,18 @@ public final class LoadReport {
         decidedInTimeCount += isDecidedInTime ? 1 : 0;
         timeline.recordResult(dueNanos, !isDecidedInTime, result.reason);
         elapsedNanos = dueNanos + latencyNanos;
+        router.resultCount++;
+        router.missCount += isDecidedInTime ? 0 : 1;
+        router.lastResultNanos = elapsedNanos;
+    }
+
+    RouterTotals addRouter(int verifierAsn) {
+        return totalsByVerifier.computeIfAbsent(verifierAsn, asn -> new RouterTotals());
+    }
+
+    /** Returns the totals by the ASN of each verifier that has a node. */
+    public Int2ObjectMap<RouterTotals> getRouterTotals() {
+        return totalsByVerifier;
     }
 
     void recordSendLag(long lagNanos, boolean isFirstUpdate) {
@@ -50,6 +80,7 @@ public final class LoadReport {
         latencyMicros.add(other.latencyMicros);
         Arrays.setAll(verdictCounts, index -> verdictCounts[index] + other.verdictCounts[index]);
         Arrays.setAll(reasonCounts, index -> reasonCounts[index] + other.reasonCounts[index]);
+        other.totalsByVerifier.int2ObjectEntrySet().forEach(entry -> addRouter(entry.getIntKey()).add(entry.getValue()));
         timeline.addTimeline(other.timeline);
         decidedInTimeCount += other.decidedInTimeCount;
         answeredInTimeCount += other.answeredInTimeCount;

@@ -1,5 +1,7 @@
 package org.hopproof.lab.workload;
 
+import org.hopproof.lab.workload.LoadReport.RouterTotals;
+import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.hopproof.core.path.Asn;
@@ -20,6 +22,10 @@ final class Sender implements Runnable {
     private final EncodedUpdates updates;
     private final ResultInspector inspector;
     private final LoadReport report = new LoadReport();
+
+    /** By router slot plus 1; the first element takes the verifiers without a node. */
+    private final RouterTotals[] routerTotals;
+
     private long startNanos;
     private long tagBase;
     private int nextPosition;
@@ -32,6 +38,8 @@ final class Sender implements Runnable {
         this.updates = updates;
         this.inspector = inspector;
         endPosition = updates.indices.length;
+        routerTotals = new RouterTotals[thread.getRouterCount() + 1];
+        Arrays.setAll(routerTotals, index -> index == 0 ? new RouterTotals() : report.addRouter(thread.getRouter(index - 1).asn));
     }
 
     /** May be called on any thread, like {@link #truncateAt}. Every other method runs on the driver thread. */
@@ -123,7 +131,7 @@ final class Sender implements Runnable {
         try {
             long dueNanos = updates.dueNanos[position];
             long latencyNanos = System.nanoTime() - startNanos - dueNanos;
-            report.recordResult(result, dueNanos, latencyNanos);
+            report.recordResult(routerTotals[updates.routerSlots[position] + 1], result, dueNanos, latencyNanos);
             inspector.onResult(updates.indices[position], result, latencyNanos);
         } catch (RuntimeException e) {
             completion.completeExceptionally(e);
