@@ -1,10 +1,12 @@
 package org.hopproof.relay;
 
+import io.netty.channel.EventLoop;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.List;
 import org.hopproof.log.client.LogMirror;
 import org.hopproof.log.client.RemoteLogClient;
 import org.hopproof.log.directory.Federation;
@@ -26,6 +28,7 @@ public final class RelayDaemon implements AutoCloseable {
     private final Deque<Runnable> closers;
 
     private final LogMirror mirror;
+    private final Transport transport;
     private final Relay relay;
 
     private RelayDaemon(RelayConfig config, Environment environment, Deque<Runnable> closers) throws IOException {
@@ -39,7 +42,7 @@ public final class RelayDaemon implements AutoCloseable {
         mirror = LogMirror.start(client, environment.clock());
         closers.push(mirror::close);
         RelayWarmUp.run(Duration.ofSeconds(config.warmUpSeconds), environment);
-        Transport transport = Transport.createPaced(
+        transport = Transport.createPaced(
                 "relay", config.resolveThreadCount(), MIN_POLL_INTERVAL, environment.interceptor());
         closers.push(transport::close);
         Transport bundleThread = new Transport("bundles", 1, environment.interceptor());
@@ -71,6 +74,10 @@ public final class RelayDaemon implements AutoCloseable {
             closers.forEach(Runnable::run);
             throw e;
         }
+    }
+
+    public List<EventLoop> getEventLoops() {
+        return transport.getEventLoops();
     }
 
     public Relay getRelay() {

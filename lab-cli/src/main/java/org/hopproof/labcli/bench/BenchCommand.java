@@ -1,10 +1,10 @@
 package org.hopproof.labcli.bench;
 
-import org.hopproof.core.BadInputException;
-import java.nio.file.Path;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
+import org.hopproof.core.BadInputException;
 import org.hopproof.lab.bench.Bench;
 import org.hopproof.lab.bench.BenchParameters;
 import org.hopproof.lab.bench.Scenario;
@@ -164,7 +164,8 @@ public final class BenchCommand {
         parameters.seed = options.seed;
         parameters.networkCount = options.networkCount;
         parameters.topologyFile = options.topologyFile;
-        if (options.topologyFile != null && spec.commandLine().getParseResult().subcommand().hasMatchedOption("--networks")) {
+        if (options.topologyFile != null
+                && spec.commandLine().getParseResult().subcommand().hasMatchedOption("--networks")) {
             throw new BadInputException("--topology and --networks exclude each other");
         }
         parameters.hostCount = options.hostCount;

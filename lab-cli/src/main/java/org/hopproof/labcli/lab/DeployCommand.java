@@ -1,12 +1,12 @@
 package org.hopproof.labcli.lab;
 
-import org.hopproof.core.BadInputException;
-import java.util.Objects;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import org.hopproof.core.BadInputException;
 import org.hopproof.core.Labels;
 import org.hopproof.lab.bench.LoadCondition;
 import org.hopproof.lab.cluster.Lab;

@@ -1,6 +1,5 @@
 package org.hopproof.lab.bench;
 
-import org.hopproof.lab.topology.TopologyFiles;
 import java.io.IOException;
 import java.util.List;
 import java.util.Objects;
@@ -24,7 +23,8 @@ public final class Bench {
     /** Generates or reads a topology, starts a lab for it, runs the scenario and stops the lab. */
     public static BenchReport runInNewLab(BenchParameters parameters) throws IOException {
         parameters.validate();
-        Topology topology = parameters.condition.createTopology(parameters.topologyFile, parameters.networkCount, parameters.seed);
+        Topology topology =
+                parameters.condition.createTopology(parameters.topologyFile, parameters.networkCount, parameters.seed);
         LabOptions options = new LabOptions();
         boolean needsMoreHosts = parameters.hostCount == 0
                 && (parameters.scenario == Scenario.RESET_FAILURE || parameters.scenario == Scenario.FAILOVER);

@@ -123,7 +123,8 @@ public final class BenchParameters {
             throw new BadInputException(
                     "hub-change cannot run with a fault of " + faults.get(0).processName());
         }
-        if ((scenario == Scenario.HUB_CHANGE || scenario == Scenario.TRANSIT_FAILURE) && condition == LoadCondition.STRIPPED) {
+        if ((scenario == Scenario.HUB_CHANGE || scenario == Scenario.TRANSIT_FAILURE)
+                && condition == LoadCondition.STRIPPED) {
             throw new BadInputException(scenario.getName() + " cannot run in the condition " + condition);
         }
         if (scenario == Scenario.TRANSIT_FAILURE && durationSeconds > 0) {

@@ -1,15 +1,15 @@
 package org.hopproof.lab.bench;
 
-import org.hopproof.lab.topology.TopologyFiles;
+import com.fasterxml.jackson.annotation.JsonValue;
 import java.io.IOException;
 import java.nio.file.Path;
-import org.jspecify.annotations.Nullable;
-import com.fasterxml.jackson.annotation.JsonValue;
 import org.hopproof.core.Labels;
 import org.hopproof.lab.cluster.LinkToken;
 import org.hopproof.lab.topology.Topology;
+import org.hopproof.lab.topology.TopologyFiles;
 import org.hopproof.lab.topology.TopologyGenerator;
 import org.hopproof.lab.workload.LinkTokenSource;
+import org.jspecify.annotations.Nullable;
 
 /** What the federation and its routes are like during a benchmark. docs/developer/benchmarks.md describes each. */
 public enum LoadCondition {

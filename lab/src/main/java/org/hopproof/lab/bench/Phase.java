@@ -1,6 +1,5 @@
 package org.hopproof.lab.bench;
 
-import org.hopproof.lab.workload.Workload.Operation;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
@@ -22,6 +21,7 @@ import org.hopproof.lab.workload.ChangeInspector;
 import org.hopproof.lab.workload.LoadReport;
 import org.hopproof.lab.workload.LoadRun;
 import org.hopproof.lab.workload.ResultInspector;
+import org.hopproof.lab.workload.Workload.Operation;
 import org.jspecify.annotations.Nullable;
 
 /** One measured interval: some kinds of traffic, offered together. Set the fields, then run it once. */

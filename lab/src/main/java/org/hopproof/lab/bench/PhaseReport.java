@@ -29,9 +29,9 @@ public record PhaseReport(
         Map<String, Long> limits,
         Map<String, Share> shares,
         byte[] decisionMicros,
- long offeredMillis,
- Map<String, HostLoad> hostLoads,
- List<MachineUsage> machines) {
+        long offeredMillis,
+        Map<String, HostLoad> hostLoads,
+        List<MachineUsage> machines) {
     public static final String PROVER_SHARE = "questions_at_provers";
 
     public static final String START_DELAY = "start_delay_ms";
@@ -95,8 +95,8 @@ public record PhaseReport(
                 limits,
                 Merges.mergeMaps(shares, other.shares, Share::merge),
                 TrafficReport.mergeHistograms(decisionMicros, other.decisionMicros),
- Math.max(offeredMillis, other.offeredMillis),
- Merges.mergeMaps(hostLoads, other.hostLoads, HostLoad::merge),
- Stream.concat(machines.stream(), other.machines.stream()).toList());
+                Math.max(offeredMillis, other.offeredMillis),
+                Merges.mergeMaps(hostLoads, other.hostLoads, HostLoad::merge),
+                Stream.concat(machines.stream(), other.machines.stream()).toList());
     }
 }

@@ -33,7 +33,8 @@ public final class ReportFormat {
         report.findFailures().forEach(json.putArray("failures")::add);
         json.put("summary", summarizeRun(report));
         ArrayNode phases = json.putArray("phases");
-        report.phases().forEach(phase -> phases.add(toJson(phase).putPOJO("time_table", TimeTable.of(phase, relayMegabits))));
+        report.phases()
+                .forEach(phase -> phases.add(toJson(phase).putPOJO("time_table", TimeTable.of(phase, relayMegabits))));
         return json;
     }
 

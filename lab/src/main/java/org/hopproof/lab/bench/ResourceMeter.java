@@ -1,25 +1,22 @@
 package org.hopproof.lab.bench;
 
-import org.hopproof.lab.bench.MachineUsage.ProcessUsage;
-import org.hopproof.lab.cluster.ProcessFigures;
-import org.hopproof.lab.cluster.MachineTimes;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.EnumMap;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
+import org.hopproof.lab.bench.MachineUsage.ProcessUsage;
 import org.hopproof.lab.cluster.Counter;
 import org.hopproof.lab.cluster.Lab;
+import org.hopproof.lab.cluster.MachineTimes;
 import org.hopproof.lab.cluster.ProcessCounters;
+import org.hopproof.lab.cluster.ProcessFigures;
 import org.hopproof.lab.cluster.ProcessKind;
 import org.hopproof.lab.cluster.ProcessStatus;
+import org.jspecify.annotations.Nullable;
 
 /** Measures the processes of this machine over an interval. Not thread-safe. */
 public final class ResourceMeter {
@@ -87,7 +84,8 @@ public final class ResourceMeter {
         Map<Counter, Long> increases = new EnumMap<>(Counter.class);
         Map<Counter, Long> endValues = new EnumMap<>(Counter.class);
         endValuesByPid.forEach((pid, values) -> values.counters().forEach((counter, value) -> {
-            long startValue = startValuesByPid.getOrDefault(pid, ProcessFigures.NONE).getValue(counter);
+            long startValue =
+                    startValuesByPid.getOrDefault(pid, ProcessFigures.NONE).getValue(counter);
             increases.merge(counter, value - startValue, Long::sum);
             endValues.merge(counter, value, Long::sum);
         }));
@@ -98,7 +96,9 @@ public final class ResourceMeter {
         machineUsage = new MachineUsage(
                 Runtime.getRuntime().availableProcessors(),
                 machineTimes,
-                lab.getProcesses().stream().map(process -> measureProcess(process, endValuesByPid)).toList());
+                lab.getProcesses().stream()
+                        .map(process -> measureProcess(process, endValuesByPid))
+                        .toList());
         return new ResourceUsage(
                 TimeUnit.NANOSECONDS.toMillis(elapsedNanos),
                 increases,

@@ -176,7 +176,8 @@ public record TimeTable(
     }
 
     private static Map<String, Double> toShares(Map<String, Long> millis) {
-        double total = Math.max(1, millis.values().stream().mapToLong(value -> value).sum());
+        double total =
+                Math.max(1, millis.values().stream().mapToLong(value -> value).sum());
         Map<String, Double> shares = new LinkedHashMap<>();
         millis.forEach((name, value) -> shares.put(name, Math.round(1e3 * value / total) / 10.0));
         return shares;

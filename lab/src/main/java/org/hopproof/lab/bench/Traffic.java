@@ -44,12 +44,14 @@ record Traffic(
     /** Returns traffic whose route ids are the prefixes. */
     static Traffic ofPrefixes(
             String name, UpdatePlan plan, Operation operation, double startSeconds, double durationSeconds) {
-        return new Traffic(name, plan, operation, startSeconds, durationSeconds, NORMAL_PASSING_SHARE, PREFIX_ROUTE_IDS);
+        return new Traffic(
+                name, plan, operation, startSeconds, durationSeconds, NORMAL_PASSING_SHARE, PREFIX_ROUTE_IDS);
     }
 
     /** Returns traffic with the same interval and operation. */
     Traffic derive(String newName, UpdatePlan newPlan, double newPassingShare) {
-        return new Traffic(newName, newPlan, operation, startSeconds, durationSeconds, newPassingShare, Math.min(0, firstRouteId));
+        return new Traffic(
+                newName, newPlan, operation, startSeconds, durationSeconds, newPassingShare, Math.min(0, firstRouteId));
     }
 
     /** Returns the parts of a phase with route ids that do not overlap. */

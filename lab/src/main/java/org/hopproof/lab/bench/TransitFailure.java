@@ -6,7 +6,6 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.hopproof.core.BadInputException;
 import org.hopproof.core.path.Asn;
 import org.hopproof.core.path.Update;
@@ -29,7 +28,12 @@ final class TransitFailure {
     private static final int HUNTING_ROUND_COUNT = 2;
 
     /** The updates of some routers. A route is in each plan at most once. */
-    private record Plans(UpdatePlan tables, UpdatePlan hunting, UpdatePlan secondHunting, UpdatePlan backups, UpdatePlan withdrawals) {
+    private record Plans(
+            UpdatePlan tables,
+            UpdatePlan hunting,
+            UpdatePlan secondHunting,
+            UpdatePlan backups,
+            UpdatePlan withdrawals) {
         List<UpdatePlan> listAnnouncements() {
             return List.of(tables, hunting, secondHunting, backups);
         }
@@ -113,7 +117,8 @@ final class TransitFailure {
         double seconds = 0;
         for (int round = 0; round <= HUNTING_ROUND_COUNT; round++) {
             startSeconds += seconds;
-            seconds = secondsPerUpdate * sample.listAnnouncements().get(round + 1).getSize();
+            seconds =
+                    secondsPerUpdate * sample.listAnnouncements().get(round + 1).getSize();
             if (seconds > 0) {
                 UpdatePlan plan = plans.listAnnouncements().get(round + 1);
                 traffic.add(Traffic.ofPrefixes(names.get(round), plan, Operation.ANNOUNCE, startSeconds, seconds));
@@ -129,10 +134,12 @@ final class TransitFailure {
         List<RouteVersions> versions =
                 announced.parallelStream().map(RouteVersions::new).toList();
         List<Supplier<ResultInspector>> suppliers = announced.stream()
-                .map(plan -> checker.createInspectors(Traffic.of("pushes", plan, Operation.ANNOUNCE, plan.getSize() + 1)))
+                .map(plan ->
+                        checker.createInspectors(Traffic.of("pushes", plan, Operation.ANNOUNCE, plan.getSize() + 1)))
                 .toList();
         return () -> {
-            List<ResultInspector> inspectors = suppliers.stream().map(Supplier::get).toList();
+            List<ResultInspector> inspectors =
+                    suppliers.stream().map(Supplier::get).toList();
             Update scratch = new Update();
             return (verifierAsn, routeId, result) -> {
                 for (int part = 0; part < versions.size(); part++) {
@@ -143,8 +150,8 @@ final class TransitFailure {
                     }
                 }
                 if (result.verdict.isDecided() || result.leakProven) {
-                    checker.recordError(() -> "verifier " + Asn.format(verifierAsn) + " pushed a verdict for a path that route "
-                            + routeId + " never had");
+                    checker.recordError(() -> "verifier " + Asn.format(verifierAsn)
+                            + " pushed a verdict for a path that route " + routeId + " never had");
                 }
             };
         };

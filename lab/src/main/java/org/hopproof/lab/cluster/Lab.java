@@ -1,6 +1,5 @@
 package org.hopproof.lab.cluster;
 
-import java.util.stream.Collectors;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.io.IOException;
@@ -13,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.hopproof.core.BadInputException;
@@ -245,7 +245,9 @@ public final class Lab implements Cluster, AutoCloseable {
 
     /** Returns the present counters of each live process that this lab has not paused, by pid. */
     public Map<Long, Map<Counter, Long>> readCounters() throws IOException {
-        return readFigures().entrySet().stream().collect(Collectors.toMap(Map.Entry::getKey, entry -> entry.getValue().counters()));
+        return readFigures().entrySet().stream()
+                .collect(Collectors.toMap(
+                        Map.Entry::getKey, entry -> entry.getValue().counters()));
     }
 
     /** Like {@link #readCounters}, with the times of the event loops. */

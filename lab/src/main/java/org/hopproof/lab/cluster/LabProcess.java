@@ -1,17 +1,15 @@
 package org.hopproof.lab.cluster;
 
-import org.hopproof.node.Host;
 import io.netty.channel.EventLoop;
-import java.util.function.IntPredicate;
-import java.util.List;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
-import java.util.Map;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.hopproof.daemon.NodeConfig;
 import org.hopproof.daemon.NodeDaemon;
@@ -21,6 +19,7 @@ import org.hopproof.log.replica.LogReplica;
 import org.hopproof.log.replica.ReplicaConfig;
 import org.hopproof.net.Environment;
 import org.hopproof.net.TaskGuard;
+import org.hopproof.node.Host;
 import org.hopproof.relay.RelayConfig;
 import org.hopproof.relay.RelayDaemon;
 import org.hopproof.relay.store.BundleStatistics;
@@ -166,7 +165,9 @@ public final class LabProcess {
         }
         return relayDaemon == null
                 ? ProcessFigures.NONE
-                : new ProcessFigures(ProcessCounters.readRelay(relayDaemon), readLoopTimes(relayDaemon.getEventLoops(), index -> false));
+                : new ProcessFigures(
+                        ProcessCounters.readRelay(relayDaemon),
+                        readLoopTimes(relayDaemon.getEventLoops(), index -> false));
     }
 
     private LoopTimes readLoopTimes(List<EventLoop> loops, IntPredicate isAwaitingAnswers) throws IOException {

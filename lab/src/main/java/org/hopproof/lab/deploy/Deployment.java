@@ -1,6 +1,5 @@
 package org.hopproof.lab.deploy;
 
-import org.hopproof.lab.topology.TopologyFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -28,6 +27,7 @@ import org.hopproof.lab.cluster.ProcessKind;
 import org.hopproof.lab.cluster.Provisioner;
 import org.hopproof.lab.cluster.RelayPlan;
 import org.hopproof.lab.topology.Topology;
+import org.hopproof.lab.topology.TopologyFiles;
 import org.hopproof.net.Address;
 import org.hopproof.net.Binary;
 import org.hopproof.net.DurableFiles;
@@ -59,7 +59,6 @@ public record Deployment(
 
     /** Only the load generators read this. */
     static final String TOPOLOGY_FILE_NAME = "policies.jsonl";
-
 
     /** What {@link #create} writes. Not thread-safe. */
     public static final class Settings {
@@ -94,7 +93,8 @@ public record Deployment(
     public static Deployment create(Path directory, List<Machine> machines, Settings settings) throws IOException {
         List<Machine> hosts = selectMachines(machines, ProcessKind.HOST);
         List<Machine> replicas = selectMachines(machines, ProcessKind.LOG);
-        Topology topology = settings.condition.createTopology(settings.topologyFile, settings.networkCount, settings.seed);
+        Topology topology =
+                settings.condition.createTopology(settings.topologyFile, settings.networkCount, settings.seed);
         Provisioner.checkCounts(
                 topology,
                 hosts.size(),

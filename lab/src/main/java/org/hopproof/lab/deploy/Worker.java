@@ -1,6 +1,5 @@
 package org.hopproof.lab.deploy;
 
-import org.hopproof.lab.topology.TopologyFiles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -28,6 +27,7 @@ import org.hopproof.lab.cluster.ProcessDirectory;
 import org.hopproof.lab.cluster.ProcessKind;
 import org.hopproof.lab.cluster.ProcessStatus;
 import org.hopproof.lab.topology.Topology;
+import org.hopproof.lab.topology.TopologyFiles;
 import org.hopproof.lab.workload.LinkTokenSource;
 import org.hopproof.log.replica.ReplicaConfig;
 import org.hopproof.net.Address;

@@ -179,7 +179,12 @@ public final class RoutePlanner {
 
     /** Returns the offset of the appended record, or {@link #NO_ROUTE}. */
     private int appendRecord(
-            PathFinder finder, RouteSelector selector, int verifier, int origin, IntArrayList path, IntArrayList records) {
+            PathFinder finder,
+            RouteSelector selector,
+            int verifier,
+            int origin,
+            IntArrayList path,
+            IntArrayList records) {
         SplittableRandom random = createRandom(verifier, origin);
         if (!finder.findPath(selector, verifier, random, path)) {
             return NO_ROUTE;

@@ -1,7 +1,7 @@
 package org.hopproof.lab.workload;
 
-import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.Arrays;
 import java.util.concurrent.TimeUnit;
 import org.HdrHistogram.Histogram;
@@ -80,7 +80,9 @@ public final class LoadReport {
         latencyMicros.add(other.latencyMicros);
         Arrays.setAll(verdictCounts, index -> verdictCounts[index] + other.verdictCounts[index]);
         Arrays.setAll(reasonCounts, index -> reasonCounts[index] + other.reasonCounts[index]);
-        other.totalsByVerifier.int2ObjectEntrySet().forEach(entry -> addRouter(entry.getIntKey()).add(entry.getValue()));
+        other.totalsByVerifier
+                .int2ObjectEntrySet()
+                .forEach(entry -> addRouter(entry.getIntKey()).add(entry.getValue()));
         timeline.addTimeline(other.timeline);
         decidedInTimeCount += other.decidedInTimeCount;
         answeredInTimeCount += other.answeredInTimeCount;

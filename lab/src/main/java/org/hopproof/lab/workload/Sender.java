@@ -1,6 +1,5 @@
 package org.hopproof.lab.workload;
 
-import org.hopproof.lab.workload.LoadReport.RouterTotals;
 import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -9,6 +8,7 @@ import org.hopproof.core.verdict.Reason;
 import org.hopproof.core.verdict.Result;
 import org.hopproof.core.verdict.Verdict;
 import org.hopproof.gateway.client.StreamSession;
+import org.hopproof.lab.workload.LoadReport.RouterTotals;
 import org.hopproof.lab.workload.Workload.Operation;
 
 /** One driver thread's share of one run. It sends each update when it is due, whether or not results are coming. */
@@ -39,7 +39,9 @@ final class Sender implements Runnable {
         this.inspector = inspector;
         endPosition = updates.indices.length;
         routerTotals = new RouterTotals[thread.getRouterCount() + 1];
-        Arrays.setAll(routerTotals, index -> index == 0 ? new RouterTotals() : report.addRouter(thread.getRouter(index - 1).asn));
+        Arrays.setAll(
+                routerTotals,
+                index -> index == 0 ? new RouterTotals() : report.addRouter(thread.getRouter(index - 1).asn));
     }
 
     /** May be called on any thread, like {@link #truncateAt}. Every other method runs on the driver thread. */

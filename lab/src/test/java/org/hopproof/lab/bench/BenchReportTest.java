@@ -57,7 +57,9 @@ class BenchReportTest {
                 Map.of("routers", 15L),
                 Map.of(PhaseReport.PROVER_SHARE, new Share(0, 4_000, 0, 0.001)),
                 TrafficReport.encodeHistogram(latencies),
-                2_000, Map.of(), List.of());
+                2_000,
+                Map.of(),
+                List.of());
         return new BenchReport(BenchReport.FORMAT_VERSION, "steady", 100, seed, 2, false, 10, 1, 4, List.of(phase));
     }
 

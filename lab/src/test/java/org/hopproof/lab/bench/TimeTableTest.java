@@ -31,11 +31,35 @@ class TimeTableTest {
 
     private TimeTable createTable(double relayMegabits) {
         ResourceUsage usage = new ResourceUsage(
-                1_000, Map.of(Counter.SENT_QUESTIONS, 4_000_000L), Map.of(), Map.of(), Map.of(), 0, 0, 0, 0, 0, 0, 0, 0);
+                1_000,
+                Map.of(Counter.SENT_QUESTIONS, 4_000_000L),
+                Map.of(),
+                Map.of(),
+                Map.of(),
+                0,
+                0,
+                0,
+                0,
+                0,
+                0,
+                0,
+                0);
         return TimeTable.of(
                 new PhaseReport(
-                        "phase", List.of(), List.of(), usage, 0, List.of(), Map.of(), Map.of(), Map.of(), Map.of(),
-                        new byte[0], 900, loads, machines),
+                        "phase",
+                        List.of(),
+                        List.of(),
+                        usage,
+                        0,
+                        List.of(),
+                        Map.of(),
+                        Map.of(),
+                        Map.of(),
+                        Map.of(),
+                        new byte[0],
+                        900,
+                        loads,
+                        machines),
                 relayMegabits);
     }
 

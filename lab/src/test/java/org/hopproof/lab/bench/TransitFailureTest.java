@@ -30,8 +30,8 @@ class TransitFailureTest {
             .orElseThrow();
 
     private final RoutePlanner planner = new RoutePlanner(TOPOLOGY, 1, 0);
-    private final UpdatePlan tables =
-            new TrafficPatterns(planner).planSampledTables(IntStream.range(100, 200).toArray(), 500);
+    private final UpdatePlan tables = new TrafficPatterns(planner)
+            .planSampledTables(IntStream.range(100, 200).toArray(), 500);
 
     private static boolean crossesFailed(UpdatePlan plan, int index) {
         return plan.hasAsn(index, asn -> asn == TOPOLOGY.getAsn(FAILED));
@@ -40,14 +40,21 @@ class TransitFailureTest {
     @Test
     void outdatedRoutesCrossTheFailedNetworkAndBackupsAvoidIt() {
         UpdatePlan affected = tables.filterUpdates(index -> crossesFailed(tables, index));
-        int[] verifiers = IntStream.range(0, affected.getSize()).map(affected::getVerifierIndex).toArray();
-        int[] prefixes = IntStream.range(0, affected.getSize()).map(affected::getPrefix).toArray();
+        int[] verifiers = IntStream.range(0, affected.getSize())
+                .map(affected::getVerifierIndex)
+                .toArray();
+        int[] prefixes =
+                IntStream.range(0, affected.getSize()).map(affected::getPrefix).toArray();
 
         UpdatePlan outdated = planner.planOutdatedRoutes(verifiers, prefixes, FAILED, 0);
         UpdatePlan backups = planner.excludeNetwork(FAILED).planRoutes(verifiers, prefixes);
 
-        assertThat(IntStream.range(0, outdated.getSize())).isNotEmpty().allMatch(index -> crossesFailed(outdated, index));
-        assertThat(IntStream.range(0, backups.getSize())).isNotEmpty().noneMatch(index -> crossesFailed(backups, index));
+        assertThat(IntStream.range(0, outdated.getSize()))
+                .isNotEmpty()
+                .allMatch(index -> crossesFailed(outdated, index));
+        assertThat(IntStream.range(0, backups.getSize()))
+                .isNotEmpty()
+                .noneMatch(index -> crossesFailed(backups, index));
         assertThat(backups.getSize()).isLessThan(affected.getSize());
         for (UpdatePlan plan : List.of(outdated, backups)) {
             assertThat(plan.computeVerdicts(new Oracle(TOPOLOGY))).containsOnly(Verdict.VALID.ordinal());
@@ -63,10 +70,12 @@ class TransitFailureTest {
             int verifier = tables.getVerifier(index);
             tables.readUpdate(index, update);
             new Oracle(TOPOLOGY).citeTrueAnswers(verifier, update, result);
-            assertThat(versions.findIndex(verifier, tables.getPrefix(index), result, update)).isEqualTo(index);
+            assertThat(versions.findIndex(verifier, tables.getPrefix(index), result, update))
+                    .isEqualTo(index);
 
             result.asns[0]++;
-            assertThat(versions.findIndex(verifier, tables.getPrefix(index), result, update)).isNegative();
+            assertThat(versions.findIndex(verifier, tables.getPrefix(index), result, update))
+                    .isNegative();
         }
     }
 
@@ -84,10 +93,16 @@ class TransitFailureTest {
         BenchReport report = Bench.runInNewLab(parameters);
 
         assertThat(report.networkCount()).isEqualTo(TOPOLOGY.getSize());
-        assertThat(report.phases()).hasSize(2).allSatisfy(phase -> assertThat(phase.wrongExamples()).isEmpty());
+        assertThat(report.phases())
+                .hasSize(2)
+                .allSatisfy(phase -> assertThat(phase.wrongExamples()).isEmpty());
         PhaseReport failure = report.phases().get(1);
-        assertThat(failure.traffic()).extracting(TrafficReport::name).startsWith("path hunting").endsWith("backup paths");
-        assertThat(failure.traffic()).allSatisfy(traffic -> assertThat(traffic.misses()).doesNotContainKey("no_result"));
+        assertThat(failure.traffic())
+                .extracting(TrafficReport::name)
+                .startsWith("path hunting")
+                .endsWith("backup paths");
+        assertThat(failure.traffic())
+                .allSatisfy(traffic -> assertThat(traffic.misses()).doesNotContainKey("no_result"));
         assertThat(failure.sums().get("withdrawals")).isPositive();
         TimeTable table = TimeTable.of(failure, 0);
         assertThat(table.finishedMs().get("last")).isPositive();

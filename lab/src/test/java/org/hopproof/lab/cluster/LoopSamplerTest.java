@@ -23,7 +23,8 @@ class LoopSamplerTest {
                 }
             });
             try {
-                Polling.waitUntil("computing", TIMEOUT, () -> sampler.readTimes().getMillis(LoopTime.COMPUTING) > 200);
+                Polling.waitUntil(
+                        "computing", TIMEOUT, () -> sampler.readTimes().getMillis(LoopTime.COMPUTING) > 200);
             } finally {
                 isWorking.set(false);
             }
