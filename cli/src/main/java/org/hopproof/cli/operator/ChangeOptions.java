@@ -1,5 +1,6 @@
 package org.hopproof.cli.operator;
 
+import org.hopproof.http.api.ApiException;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -26,6 +27,11 @@ final class ChangeOptions {
                     + " routes that others would see as leaks.")
     private boolean isDryRun;
 
+    @Option(
+            names = "--force",
+            description = "Commits a change that drops a provider in use, or makes this node reject routes that it accepts.")
+    private boolean isForced;
+
     @Option(names = "--json", description = "Prints JSON.")
     private boolean isJson;
 
@@ -33,16 +39,28 @@ final class ChangeOptions {
         return target.loadProfile().asn();
     }
 
-    /** Sends {@code change} and prints the report, which for a real change follows the log's acknowledgement. */
+    /** Sends {@code change} and prints the report, which for a real change follows the log's acknowledgement. A
+     * refused change prints the report of its dry run, and fails. */
     void submitChange(PolicyChange change) throws IOException {
-        JsonNode report = target.createClient().sendPolicyChange(change, isDryRun);
+        try {
+            printReport(target.createClient().sendPolicyChange(change, isDryRun, isForced));
+        } catch (ApiException e) {
+            if (e.getBody().hasNonNull("refusal")) {
+                printReport(e.getBody());
+            }
+            throw e;
+        }
+    }
+
+    private void printReport(JsonNode report) {
         PrintWriter output = spec.commandLine().getOut();
         if (isJson) {
             output.println(report);
             return;
         }
+        boolean isPreview = report.path("dry_run").asBoolean();
         String outcome =
-                isDryRun ? "dry run against" : report.path("changes").isEmpty() ? "unchanged at" : "acknowledged at";
+                isPreview ? (isDryRun ? "dry run against" : "refused at") : report.path("changes").isEmpty() ? "unchanged at" : "acknowledged at";
         output.println("AS" + report.path("asn") + ": " + outcome + " epoch " + report.path("epoch"));
         for (PolicyList list : PolicyList.values()) {
             output.println(formatList(report, list.getFieldName()));
@@ -50,9 +68,18 @@ final class ChangeOptions {
         if (!report.path("replicated").asBoolean(true)) {
             output.println(ReplicationWarning.TEXT);
         }
-        if (isDryRun) {
+        if (isPreview) {
             printRoutes(report, output);
             printExposures(report, output);
+        } else if (report.path("watched_route_count").asLong(-1) == 0
+                && report.path("changes").has("remove_providers")) {
+            spec.commandLine()
+                    .getErr()
+                    .println("warning: no router sends its routes to this node, so it cannot tell whether the removed"
+                            + " providers are in use; other members reject this network's routes through them");
+        }
+        if (isDryRun && report.hasNonNull("refusal")) {
+            output.println("the change needs --force: " + report.get("refusal").asText());
         }
     }
 

@@ -93,14 +93,22 @@ public final class ApiClient {
         return PolicyJson.read(get("policy", JsonNode.class));
     }
 
-    /** Applies {@code change} atomically and returns the epoch once the log has acknowledged it. */
+    /**
+     * Applies {@code change} atomically and returns the epoch once the log has acknowledged it. The change is forced, since
+     * labs drop providers whose routes are in use.
+     */
     public int changePolicy(PolicyChange change) throws IOException {
-        return sendPolicyChange(change, false).path("epoch").asInt();
+        return sendPolicyChange(change, false, true).path("epoch").asInt();
     }
 
     /** Applies {@code change}, or with {@code isDryRun} only evaluates it, and returns the node's report. */
     public JsonNode sendPolicyChange(PolicyChange change, boolean isDryRun) throws IOException {
-        return send(HttpMethod.PATCH, "policy?dry_run=" + isDryRun, change.toJson(), JsonNode.class);
+        return sendPolicyChange(change, isDryRun, false);
+    }
+
+    /** @param isForced whether to apply a change that the node would otherwise refuse with status 409 */
+    public JsonNode sendPolicyChange(PolicyChange change, boolean isDryRun, boolean isForced) throws IOException {
+        return send(HttpMethod.PATCH, "policy?dry_run=" + isDryRun + "&force=" + isForced, change.toJson(), JsonNode.class);
     }
 
     /** Returns readiness, the log's state and the counters of the whole host. */
@@ -124,12 +132,12 @@ public final class ApiClient {
             if (status.equals(HttpResponseStatus.OK)) {
                 return call;
             }
-            String message =
-                    Json.MAPPER.readTree(call.readAllBytes()).path("error").asText("HTTP status " + status);
+            JsonNode error = Json.MAPPER.readTree(call.readAllBytes());
+            String message = error.path("error").asText("HTTP status " + status);
             if (status.equals(HttpResponseStatus.BAD_REQUEST)) {
                 throw new BadInputException(message);
             }
-            throw new ApiException(status, message);
+            throw new ApiException(status, message, error);
         } catch (IOException | RuntimeException e) {
             call.close();
             throw e;

@@ -1,5 +1,8 @@
 package org.hopproof.http.api;
 
+import org.hopproof.node.Node;
+import java.util.stream.Collectors;
+import java.util.concurrent.CompletableFuture;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.EnumSet;
@@ -41,13 +44,16 @@ final class PolicyAdvisor {
     private static final class Neighbor {
         final Set<Role> roles = EnumSet.noneOf(Role.class);
         long routeCount;
+        boolean hasRouteWithoutRole;
     }
+
+    private static final Neighbor ABSENT = new Neighbor();
 
     private final Policy current;
     private final Set<Integer> routeServers;
     private final Map<Integer, Neighbor> neighbors = new TreeMap<>(Integer::compareUnsigned);
 
-    /** @param routeServers the route servers whose ASN a router states as its session's peer */
+    /** @param routeServers the route servers whose ASN a router states as its session's peer, and 0 for any other */
     PolicyAdvisor(Policy current, List<NeighborCount> counts, Set<Integer> routeServers) {
         this.current = current;
         this.routeServers = routeServers;
@@ -55,21 +61,96 @@ final class PolicyAdvisor {
             if (count.role() != Role.OBSERVER && count.neighbor() != current.asn()) {
                 Neighbor neighbor = neighbors.computeIfAbsent(count.neighbor(), ignored -> new Neighbor());
                 neighbor.routeCount += count.routeCount();
-                if (count.role() != Role.UNSPECIFIED) {
+                if (count.role() == Role.UNSPECIFIED) {
+                    neighbor.hasRouteWithoutRole = true;
+                } else {
                     neighbor.roles.add(count.role());
                 }
             }
         }
     }
 
+    /** Scans the routes that {@code node} watches. */
+    static CompletableFuture<PolicyAdvisor> create(Node node, Policy current, NodeServices services) {
+        Set<Integer> routeServers = services.getRouters(node.getAsn()).stream()
+                .flatMap(router -> router.neighbors().stream())
+                .filter(neighbor -> neighbor.role() == Role.ROUTE_SERVER)
+                .map(neighbor -> Asn.fromLong(neighbor.asn()))
+                .collect(Collectors.toSet());
+        return node.getWatchedTable()
+                .countRoutesByNeighbor()
+                .thenApplyAsync(counts -> new PolicyAdvisor(current, counts, routeServers));
+    }
+
     List<NeighborReport> listNeighbors() {
-        return neighbors.entrySet().stream()
-                .map(entry -> new NeighborReport(
-                        Asn.toLong(entry.getKey()),
-                        entry.getValue().roles.stream().map(Labels::format).toList(),
-                        entry.getValue().routeCount,
-                        Labels.format(current.getRelation(entry.getKey()))))
-                .toList();
+        return streamNeighbors().mapToObj(this::createReport).toList();
+    }
+
+    private IntStream streamNeighbors() {
+        return neighbors.keySet().stream().mapToInt(Integer::intValue);
+    }
+
+    private Neighbor getNeighbor(int asn) {
+        return neighbors.getOrDefault(asn, ABSENT);
+    }
+
+    private NeighborReport createReport(int asn) {
+        return new NeighborReport(
+                Asn.toLong(asn),
+                getRoles(asn).stream().map(Labels::format).toList(),
+                getNeighbor(asn).routeCount,
+                Labels.format(current.getRelation(asn)));
+    }
+
+    long countRoutes(int[] asns) {
+        return IntStream.of(asns).mapToLong(asn -> getNeighbor(asn).routeCount).sum();
+    }
+
+    /**
+     * Returns the neighbors whose routes may come over a transit session: by their role, or by the policy where the role
+     * leaves that open. The first AS of a route server's routes may be the server, unless every session names its peer.
+     */
+    IntStream streamProvidersInUse() {
+        return streamNeighbors()
+                .filter(asn -> hasStatedRelation(asn, Relation.PROVIDER)
+                        || (current.getRelation(asn) == Relation.PROVIDER
+                                && (getNeighbor(asn).hasRouteWithoutRole
+                                        || (getRoles(asn).contains(Role.ROUTE_SERVER) && !isEveryRouteServerNamed()))));
+    }
+
+    /** Returns the neighbors whose routes this network passes to its providers and peers. */
+    IntStream streamCustomersInUse() {
+        return streamNeighbors()
+                .filter(asn -> getRoles(asn).contains(Role.CUSTOMER)
+                        || (getNeighbor(asn).hasRouteWithoutRole && current.getRelation(asn) == Relation.CUSTOMER));
+    }
+
+    /**
+     * Returns the listed neighbors whose stated roles the policy contradicts. A policy has one relation for a neighbor
+     * with sessions of several roles, so one matching session is enough, unless an omitted role is provider.
+     */
+    List<NeighborReport> findRoleConflicts() {
+        return streamNeighbors().filter(this::hasRoleConflict).mapToObj(this::createReport).toList();
+    }
+
+    private boolean hasRoleConflict(int asn) {
+        Relation relation = current.getRelation(asn);
+        if (relation == Relation.NONE || hasStatedRelation(asn, Relation.PROVIDER)) {
+            return relation != Relation.NONE && relation != Relation.PROVIDER;
+        }
+        boolean isListedCustomer = Arrays.binarySearch(current.customers(), asn) >= 0;
+        if (getNeighbor(asn).hasRouteWithoutRole
+                || hasStatedRelation(asn, relation)
+                || (isListedCustomer && hasStatedRelation(asn, Relation.CUSTOMER))) {
+            return false;
+        }
+        // A customer may also be a client of a route server, and a server that no session names may be the first AS.
+        return !getRoles(asn).equals(Set.of(Role.ROUTE_SERVER))
+                || (relation == Relation.PROVIDER && isEveryRouteServerNamed());
+    }
+
+    private boolean isEveryRouteServerNamed() {
+        return !routeServers.isEmpty() && !routeServers.contains(0);
     }
 
     /** Returns the networks of the policy from which no route is watched. */
@@ -102,12 +183,11 @@ final class PolicyAdvisor {
     }
 
     private IntStream streamStatedNeighbors(Relation relation) {
-        return neighbors.keySet().stream().mapToInt(Integer::intValue).filter(asn -> hasStatedRelation(asn, relation));
+        return streamNeighbors().filter(asn -> hasStatedRelation(asn, relation));
     }
 
     private Set<Role> getRoles(int asn) {
-        Neighbor neighbor = neighbors.get(asn);
-        return neighbor == null ? Set.of() : neighbor.roles;
+        return getNeighbor(asn).roles;
     }
 
     private boolean hasStatedRelation(int asn, Relation relation) {

@@ -1,5 +1,6 @@
 package org.hopproof.http.api;
 
+import io.netty.handler.codec.http.HttpResponseStatus;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -37,6 +38,7 @@ import org.jspecify.annotations.Nullable;
 record PolicyEndpoints(NodeServices services) {
     private static final int DEFAULT_PREVIEW_COUNT = 100;
     private static final int MAX_PREVIEW_COUNT = 10_000;
+    private static final String REFUSAL_FIELD = "refusal";
 
     List<Endpoint> createEndpoints() {
         return List.of(
@@ -65,7 +67,7 @@ record PolicyEndpoints(NodeServices services) {
         request.getQuery().checkNames();
         Prover prover = request.getNode().getProver();
         Policy current = prover.getStatus().epoch() == 0 ? createEmptyPolicy(prover) : prover.getPolicy();
-        return createAdvisor(request.getNode(), current).thenApply(advisor -> {
+        return PolicyAdvisor.create(request.getNode(), current, services).thenApply(advisor -> {
             Policy suggested = advisor.suggestPolicy();
             ObjectNode suggestion = Json.MAPPER.createObjectNode();
             suggestion.set("policy", formatPolicy(suggested, request));
@@ -75,33 +77,45 @@ record PolicyEndpoints(NodeServices services) {
         });
     }
 
-    private CompletableFuture<PolicyAdvisor> createAdvisor(Node node, Policy current) {
-        Set<Integer> routeServers = services.getRouters(node.getAsn()).stream()
-                .flatMap(router -> router.neighbors().stream())
-                .filter(neighbor -> neighbor.role() == Role.ROUTE_SERVER)
-                .map(neighbor -> Asn.fromLong(neighbor.asn()))
-                .collect(Collectors.toSet());
-        return node.getWatchedTable()
-                .countRoutesByNeighbor()
-                .thenApplyAsync(counts -> new PolicyAdvisor(current, counts, routeServers));
-    }
-
     private static Policy createEmptyPolicy(Prover prover) {
         return new Policy(prover.getAsn(), new int[0], new int[0], new int[0]);
     }
 
-    private CompletableFuture<ObjectNode> changePolicy(ApiRequest request, boolean isReplacement) throws IOException {
+    private CompletableFuture<?> changePolicy(ApiRequest request, boolean isReplacement) throws IOException {
         Query query = request.getQuery();
-        query.checkNames("dry_run", "limit");
+        query.checkNames("dry_run", "force", "limit");
         Node node = request.getNode();
         PolicyChange change = PolicyChange.read(request.readBody(JsonNode.class), node.getAsn());
         if (isReplacement && !isComplete(change)) {
             throw new BadInputException("PUT needs providers, peers and customers; PATCH keeps the lists it omits");
         }
+        int maxRouteCount = query.getCount("limit", DEFAULT_PREVIEW_COUNT, MAX_PREVIEW_COUNT);
+        boolean isForced = query.getFlag("force");
         if (query.getFlag("dry_run")) {
-            return previewChange(node, change, query.getCount("limit", DEFAULT_PREVIEW_COUNT, MAX_PREVIEW_COUNT));
+            return previewChange(node, change, maxRouteCount);
         }
-        Prover prover = node.getProver();
+        if (isForced) {
+            return commitChange(node.getProver(), change);
+        }
+        return previewChange(node, change, maxRouteCount)
+                .<ApiResponse>thenCompose(preview -> preview.hasNonNull(REFUSAL_FIELD)
+                        ? CompletableFuture.completedFuture(createRefusal(preview))
+                        : commitChange(node.getProver(), change)
+                                .thenApply(report -> ApiResponse.ofJson(
+                                        HttpResponseStatus.OK,
+                                        report.set("watched_route_count", preview.get("watched_route_count")))));
+    }
+
+    private static ApiResponse createRefusal(ObjectNode preview) {
+        return ApiResponse.ofJson(
+                HttpResponseStatus.CONFLICT,
+                preview.put(
+                        "error",
+                        "nothing is changed: " + preview.get(REFUSAL_FIELD).asText()
+                                + ". If that is intended, repeat the change with --force, or force=true in the API"));
+    }
+
+    private static CompletableFuture<ObjectNode> commitChange(Prover prover, PolicyChange change) {
         ProverStatus status = prover.getStatus();
         AtomicReference<Policy> base = new AtomicReference<>(findBasePolicy(prover, status, change));
         CompletableFuture<Integer> epoch = prover.computePolicy(
@@ -151,15 +165,23 @@ record PolicyEndpoints(NodeServices services) {
         return prover.getPolicy();
     }
 
+    /** Returns the report of a dry run, which has a {@code refusal} if the change needs {@code force}. */
     private CompletableFuture<ObjectNode> previewChange(Node node, PolicyChange change, int maxRouteCount) {
         ProverStatus status = node.getProver().getStatus();
         Policy base = findBasePolicy(node.getProver(), status, change);
         Policy proposed = change.apply(base);
         return node.getVerifier()
-                .previewPolicy(proposed, maxRouteCount)
-                .thenCombineAsync(createAdvisor(node, base), (preview, advisor) -> {
+                .previewPolicy(proposed, MAX_PREVIEW_COUNT)
+                .thenCombineAsync(PolicyAdvisor.create(node, base, services), (preview, advisor) -> {
                     List<PolicyAdvisor.Exposure> exposures = advisor.findExposures(proposed);
-                    return addPreview(createReport(base, change, status.epoch(), true), preview)
+                    ChangeCheck check = new ChangeCheck(
+                            status.epoch() == 0 ? null : base,
+                            proposed,
+                            advisor,
+                            preview,
+                            services.getRouters(node.getAsn()));
+                    return addPreview(createReport(base, change, status.epoch(), true), preview, maxRouteCount)
+                            .put(REFUSAL_FIELD, check.findRefusal())
                             .put("exposed_route_group_count", exposures.size())
                             .putPOJO(
                                     "exposed_route_groups",
@@ -182,11 +204,11 @@ record PolicyEndpoints(NodeServices services) {
         return report;
     }
 
-    private static ObjectNode addPreview(ObjectNode report, Verifier.Preview preview) {
+    private static ObjectNode addPreview(ObjectNode report, Verifier.Preview preview, int maxRouteCount) {
         ArrayNode routes = report.put("watched_route_count", preview.watchedRouteCount())
                 .put("changed_route_count", preview.changedRouteCount())
                 .putArray("changed_routes");
-        for (Verifier.RouteChange route : preview.changes()) {
+        for (Verifier.RouteChange route : preview.changes().stream().limit(maxRouteCount).toList()) {
             routes.add(JsonValues.buildObject(generator -> {
                 UpdateJson.writeRouteFields(generator, route.route());
                 generator.writeStringField("before", Labels.format(route.before()));

@@ -1,5 +1,6 @@
 package org.hopproof.http.api;
 
+import java.util.concurrent.CompletableFuture;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.util.ArrayList;
@@ -22,7 +23,7 @@ import org.hopproof.router.session.RouterStatus;
 import org.jspecify.annotations.Nullable;
 
 /** Health, status and metrics. Thread-safe. */
-record StatusEndpoints(Host host, NodeServices services, EventLoopMonitor eventLoops, boolean isTlsOnly) {
+record StatusEndpoints(Host host, NodeServices services, PolicyMonitor policies, EventLoopMonitor eventLoops, boolean isTlsOnly) {
     private static final int MAX_NAMED_NEIGHBOR_COUNT = 10;
 
     private record Health(boolean ready) {}
@@ -37,7 +38,7 @@ record StatusEndpoints(Host host, NodeServices services, EventLoopMonitor eventL
                 request -> Metrics.formatResponse(
                         getHostStatus(),
                         new EnforcementHealth(services.enforcement().getRouterStatuses())));
-        dispatcher.addEndpoint(new Endpoint(HttpMethod.GET, "status", Access.ROUTER, this::getNetworkStatus));
+        dispatcher.addEndpoint(new Endpoint(HttpMethod.GET, "status", Access.ROUTER, this::checkNetwork));
         dispatcher.addEndpoint(new Endpoint(
                 HttpMethod.GET, "metrics-credential", Access.ROUTER, StatusEndpoints::getMetricsCredential));
     }
@@ -118,8 +119,21 @@ record StatusEndpoints(Host host, NodeServices services, EventLoopMonitor eventL
         return warnings;
     }
 
-    private NetworkStatus getNetworkStatus(ApiRequest request) {
+    /** Only the operator learns what contradicts the policy. */
+    private CompletableFuture<NetworkStatus> checkNetwork(ApiRequest request) {
         request.getQuery().checkNames();
+        Prover prover = request.getNode().getProver();
+        CommittedPolicy current = prover.findCurrent();
+        if (current == null
+                || request.getAccess() != Access.OPERATOR
+                || !host.getProvers().isSecretsVersionConfirmed(prover)) {
+            return CompletableFuture.completedFuture(getNetworkStatus(request, List.of()));
+        }
+        return policies.findWarnings(request.getNode(), current.policy())
+                .thenApplyAsync(warnings -> getNetworkStatus(request, warnings));
+    }
+
+    private NetworkStatus getNetworkStatus(ApiRequest request, List<String> policyWarnings) {
         Node node = request.getNode();
         ProverStatus status = host.getProvers().getAnswerCheck().getStatus(node.getProver());
         LeakCounts leaks = services.leaks().getCounts(node.getAsn());
@@ -128,6 +142,7 @@ record StatusEndpoints(Host host, NodeServices services, EventLoopMonitor eventL
                 .map(hop -> new NetworkStatus.BlockedHop(Asn.toLong(hop.prover()), Asn.toLong(hop.subject())))
                 .toList();
         List<String> warnings = findRouterWarnings(request, routers);
+        warnings.addAll(policyWarnings);
         blockedHops.stream()
                 .limit(MAX_NAMED_NEIGHBOR_COUNT)
                 .forEach(hop -> warnings.add(

@@ -186,22 +186,24 @@ paths:
     put:
       operationId: replacePolicy
       summary: Replaces all three lists (operator)
-      parameters: [$ref: "#/components/parameters/DryRun", $ref: "#/components/parameters/Limit"]
+      parameters: [$ref: "#/components/parameters/DryRun", $ref: "#/components/parameters/Force", $ref: "#/components/parameters/Limit"]
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/Policy"}}}
       responses:
         "200": {$ref: "#/components/responses/PolicyReport"}
+        "409": {$ref: "#/components/responses/PolicyRefusal"}
         default: {$ref: "#/components/responses/Error"}
     patch:
       operationId: changePolicy
       summary: Edits the lists atomically; an omitted list stays as it is (operator)
-      parameters: [$ref: "#/components/parameters/DryRun", $ref: "#/components/parameters/Limit"]
+      parameters: [$ref: "#/components/parameters/DryRun", $ref: "#/components/parameters/Force", $ref: "#/components/parameters/Limit"]
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/PolicyChange"}}}
       responses:
         "200": {$ref: "#/components/responses/PolicyReport"}
+        "409": {$ref: "#/components/responses/PolicyRefusal"}
         default: {$ref: "#/components/responses/Error"}
   /v1/networks/{asn}/policy/suggestion:
     parameters: [$ref: "#/components/parameters/Asn"]
@@ -400,6 +402,7 @@ components:
     Prefix: {name: prefix, in: query, description: "Matches this prefix and more specific ones, in present routes and in the example of an ended incident", schema: {type: string}}
     Cursor: {name: cursor, in: query, description: The next_cursor of the page before, schema: {type: string}}
     DryRun: {name: dry_run, in: query, description: Evaluates the change and commits nothing, schema: {type: boolean, default: false}}
+    Force: {name: force, in: query, description: Commits a change that has a refusal, schema: {type: boolean, default: false}}
     Limit: {name: limit, in: query, description: The most routes that a dry run lists, schema: {type: integer, minimum: 0, maximum: 10000, default: 100}}
   responses:
     Epoch:
@@ -428,6 +431,14 @@ components:
     PolicyReport:
       description: Sent once the log has acknowledged the change. After status 503 the change may still take effect.
       content: {application/json: {schema: {$ref: "#/components/schemas/PolicyReport"}}}
+    PolicyRefusal:
+      description: The change would cut the network off, and nothing is changed. The body is the report of its dry run, with an error.
+      content:
+        application/json:
+          schema:
+            allOf:
+              - $ref: "#/components/schemas/PolicyReport"
+              - {type: object, required: [error], properties: {error: {type: string}}}
     Budget:
       description: The budget, after any change is durable
       content: {application/json: {schema: {$ref: "#/components/schemas/Budget"}}}
@@ -698,6 +709,7 @@ components:
                 properties:
                   before: {$ref: "#/components/schemas/Verdict"}
                   after: {$ref: "#/components/schemas/Verdict"}
+        refusal: {type: string, nullable: true, description: "In a dry run, why the change needs force"}
         exposed_route_group_count: {type: integer}
         exposed_route_groups:
           type: array

@@ -96,7 +96,7 @@ final class Operator {
             body.put("add_peers", List.of(marker));
         }
         long sentMs = getTimeMs();
-        Response response = sendRequest("PATCH", "policy", body);
+        Response response = sendRequest("PATCH", "policy?force=true", body);
         JsonNode report = response.body();
         history.accept(new Event.Change(
                 profile.host(),

@@ -1,0 +1,118 @@
+package org.hopproof.http.api;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+import org.hopproof.core.path.Role;
+import org.hopproof.core.path.Update;
+import org.hopproof.core.policy.Policy;
+import org.hopproof.core.verdict.Answer;
+import org.hopproof.core.verdict.Result;
+import org.hopproof.net.Clock;
+import org.hopproof.node.Node;
+
+/**
+ * Finds what a network's routers and customers say against its policy, for {@code status}. Thread-safe.
+ *
+ * <p>A check scans all watched paths, and the page polls. So concurrent requests share one check, and its warnings are
+ * reused under the same policy until checks have taken no more than a twentieth of the time.
+ */
+final class PolicyMonitor {
+    private static final int REUSE_FACTOR = 20;
+
+    /** A request for the status must not wait for a busy verifier. */
+    private static final long MAX_WAIT_MILLIS = 1_000;
+
+    private record Outcome(List<String> warnings, long expiryNanos) {}
+
+    /** @param previousWarnings what a request gets if {@code outcome} takes longer than {@link #MAX_WAIT_MILLIS} */
+    private record Check(Policy policy, CompletableFuture<Outcome> outcome, List<String> previousWarnings) {}
+
+    private final NodeServices services;
+    private final Clock clock;
+    private final Map<Integer, Check> checksByAsn = new ConcurrentHashMap<>();
+
+    PolicyMonitor(NodeServices services, Clock clock) {
+        this.services = services;
+        this.clock = clock;
+    }
+
+    CompletableFuture<List<String>> findWarnings(Node node, Policy policy) {
+        Check check = checksByAsn.compute(node.getAsn(), (asn, last) -> {
+            if (last == null || !last.policy().equals(policy) || last.outcome().isCompletedExceptionally()) {
+                return new Check(policy, runCheck(node, policy), List.of());
+            }
+            Outcome outcome = last.outcome().getNow(null);
+            return outcome == null || clock.getMonotonicNanos() - outcome.expiryNanos() < 0
+                    ? last
+                    : new Check(policy, runCheck(node, policy), outcome.warnings());
+        });
+        return check.outcome()
+                .thenApply(Outcome::warnings)
+                .completeOnTimeout(check.previousWarnings(), MAX_WAIT_MILLIS, TimeUnit.MILLISECONDS);
+    }
+
+    private CompletableFuture<Outcome> runCheck(Node node, Policy policy) {
+        long startNanos = clock.getMonotonicNanos();
+        return PolicyAdvisor.create(node, policy, services).thenCompose(advisor -> {
+            long scanNanos = clock.getMonotonicNanos() - startNanos;
+            return findOmittingCustomers(node, advisor.streamCustomersInUse().toArray())
+                    .thenApplyAsync(customers -> new Outcome(
+                            describeFindings(advisor, customers), startNanos + REUSE_FACTOR * scanNanos));
+        });
+    }
+
+    /** Verifies the hop from each customer as this network's upstreams do. Its own verdicts never ask about that hop. */
+    private static CompletableFuture<int[]> findOmittingCustomers(Node node, int[] customers) {
+        Update[] hops = IntStream.of(customers)
+                .mapToObj(customer -> Update.of(Role.OBSERVER, node.getAsn(), customer))
+                .toArray(Update[]::new);
+        Result[] results = new Result[hops.length];
+        return Verification.verifyAll(
+                        node.getVerifier().getEventLoop(),
+                        node.getVerifier().createClient("policy check"),
+                        hops,
+                        results,
+                        false)
+                .thenApply(ignored -> IntStream.range(0, customers.length)
+                        .filter(index -> deniesProvider(results[index]))
+                        .map(index -> customers[index])
+                        .toArray());
+    }
+
+    private static boolean deniesProvider(Result result) {
+        if (result.hopCount == 0) {
+            return false;
+        }
+        Answer answer = result.getSenderAnswer(0) == Answer.NONE ? result.getSenderAspaAnswer(0) : result.getSenderAnswer(0);
+        return answer == Answer.NOT_PROVIDER || answer == Answer.PEER;
+    }
+
+    private static List<String> describeFindings(PolicyAdvisor advisor, int[] omittingCustomers) {
+        List<String> warnings = new ArrayList<>();
+        advisor.findRoleConflicts().stream()
+                .limit(AsnNames.MAX_COUNT)
+                .forEach(conflict -> warnings.add(describeConflict(conflict)));
+        if (omittingCustomers.length > 0) {
+            warnings.add("the customers " + AsnNames.format(omittingCustomers)
+                    + " do not list this network as a provider, so its providers and peers reject their routes as"
+                    + " leaks; ask them to add it to their policy or public ASPA record");
+        }
+        return warnings;
+    }
+
+    private static String describeConflict(PolicyAdvisor.NeighborReport neighbor) {
+        String effect = neighbor.roles().contains("provider")
+                ? ", so other members reject this network's routes through it as leaks"
+                : neighbor.relation().equals("provider")
+                        ? ", and the role decides: any of its routes that is not from its customers is rejected"
+                        : "";
+        return "the routers state the role " + String.join(" and ", neighbor.roles()) + " for AS" + neighbor.asn()
+                + ", but the policy lists it as a " + neighbor.relation() + effect
+                + "; correct the router, or run 'hopproof policy suggest'";
+    }
+}
