@@ -1,5 +1,9 @@
 package org.hopproof.cli;
 
+import org.hopproof.core.path.Role;
+import org.hopproof.core.path.Update;
+import org.hopproof.verifier.Verifier;
+import java.nio.file.attribute.PosixFilePermissions;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -86,6 +90,47 @@ class OperatorCommandsTest {
         Path file = Files.writeString(directory.resolve("as-rel.txt"), "5|4200000000|-1\n");
         runCommand(0, "policy import " + file);
         assertThat(client.getPolicy()).isEqualTo(new Policy(OWNER, new int[] {5}, new int[0], new int[0]));
+    }
+
+    @Test
+    void droppingAProviderInUseNeedsForce() throws IOException {
+        Verifier verifier = federation.getDaemon().getHost().findNode(OWNER).getVerifier();
+        verifier.getEventLoop()
+                .submit(() -> verifier.openSession((id, result) -> {}).announce(1, Update.of(Role.PROVIDER, 1)))
+                .syncUninterruptibly();
+        Path record = Files.writeString(directory.resolve("aspa.json"), "{\"customer\": 4200000000, \"providers\": [4]}");
+
+        CommandOutput refusal =
+                CommandOutput.runCommand("policy", "import", record, "--profile", directory.resolve("operator.toml"));
+        assertThat(refusal.status()).isEqualTo(1);
+        assertThat(refusal.out()).contains("refused at epoch 1", "1 4200000000: all that this network originates");
+        assertThat(refusal.err()).contains("omits the providers AS1", "--force");
+        runCommand(1, "policy set --providers none");
+        runCommand(1, "policy remove --providers 1");
+        assertThat(runCommand(0, "policy remove --providers 1 --dry-run")).contains("the change needs --force");
+        assertThat(client.getPolicy()).isEqualTo(INITIAL);
+
+        assertThat(runCommand(0, "policy remove --providers 1 --force")).contains("acknowledged at epoch 2");
+    }
+
+    @Test
+    void redirectedPolicyGetsMode0600() throws Exception {
+        Path file = Files.createFile(directory.resolve("policy.toml"));
+        Files.setPosixFilePermissions(file, PosixFilePermissions.fromString("rw-r--r--"));
+        Process command = new ProcessBuilder(
+                        Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                        "-cp",
+                        System.getProperty("java.class.path"),
+                        Main.class.getName(),
+                        "policy",
+                        "suggest",
+                        "--profile=" + directory.resolve("operator.toml"))
+                .redirectOutput(file.toFile())
+                .start();
+
+        assertThat(command.waitFor()).isZero();
+        assertThat(file).content().contains("providers = [1]");
+        assertThat(Files.getPosixFilePermissions(file)).isEqualTo(PosixFilePermissions.fromString("rw-------"));
     }
 
     @Test

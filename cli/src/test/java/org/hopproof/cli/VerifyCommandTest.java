@@ -1,5 +1,6 @@
 package org.hopproof.cli;
 
+import java.util.HexFormat;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.hopproof.cli.CommandOutput.parseLines;
 import static org.hopproof.cli.CommandOutput.runCommand;
@@ -154,11 +155,38 @@ class VerifyCommandTest {
     void requiresTheFirstAsToBeThePeerUnlessThatIsARouteServer() throws IOException {
         Path input =
                 writeFile("BGP4MP|1|A|198.51.100.1|9|192.0.2.0/24|3 4|IGP\nBGP4MP|1|W|198.51.100.1|9|10.0.0.0/8\n");
-        CommandOutput refused = runVerify("--input", input);
+        CommandOutput refused = runVerify("--input", input, "--role", "policy");
         assertThat(refused.out()).contains("192.0.2.0/24 3 4: refused", "the neighbor is AS9");
         assertThat(refused.err()).contains("skipped withdrawals: 1");
-        assertThat(runVerify("--input", input, "--route-server", "9").out()).contains("[role: route_server]");
+        assertThat(runVerify("--input", input, "--role", "policy", "--route-server", "9").out()).contains("[role: route_server]");
         assertThat(runVerify("--input", input, "--role", "observer").out()).contains("[role: observer]");
+    }
+
+    /** Returns an MRT table dump with one route from the first of {@code peers}, whose path is that AS alone. */
+    private static Path writeTableDump(int... peers) throws IOException {
+        StringBuilder index = new StringBuilder("000000000000%04x".formatted(peers.length));
+        for (int peer : peers) {
+            index.append("0200000000c0000201%08x".formatted(peer));
+        }
+        String route = "00000000 18c00002 0001 0000 00000000 000d 40010100 4002060201%08x".formatted(peers[0])
+                .replace(" ", "");
+        String records = "5f000000000d0001%08x%s5f000000000d0002%08x%s"
+                .formatted(index.length() / 2, index, route.length() / 2, route);
+        return Files.write(writeFile(""), HexFormat.of().parseHex(records));
+    }
+
+    @Test
+    void tableDumpIsACollectorsIfThePolicyLacksOneOfItsPeers() throws IOException {
+        CommandOutput own = runVerify("--input", writeTableDump(3, 0, 5));
+        assertThat(own.out()).contains("[role: provider]");
+        assertThat(own.err()).doesNotContain("collector");
+
+        Path dump = writeTableDump(3, 2);
+        CommandOutput collected = runVerify("--input", dump);
+        assertThat(collected.out()).contains("[role: observer]");
+        assertThat(collected.err()).contains("1 routes were read as a collector's", "--role policy");
+        assertThat(runVerify("--input", dump, "--role", "policy").out()).contains("[role: provider]");
+        assertThat(runVerify("--input", dump, "--route-server", "2").out()).contains("[role: provider]");
     }
 
     @Test

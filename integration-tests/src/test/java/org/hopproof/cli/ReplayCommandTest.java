@@ -119,7 +119,7 @@ class ReplayCommandTest {
                 "{\"time_ms\": -1, \"type\": \"policy_change\", \"asn\": 1} | time_ms -1",
                 "{\"time_ms\": 0, \"type\": \"policy_change\", \"asn\": 1, \"add_provider\": [2]} | add_provider",
                 "{\"time_ms\": 0, \"type\": \"policy_change\", \"asn\": 9} | AS9 has no node",
-                "[1] | expected one JSON object on each line, not an array"
+                "[1] | expected a JSON object, but found '1'"
             })
     void rejectsABadEventBeforeItSendsAnything(String event, String expectedMessage) throws IOException {
         CommandOutput output = runReplay(UPDATE.formatted(0, 2), event);

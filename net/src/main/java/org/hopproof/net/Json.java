@@ -166,6 +166,9 @@ public final class Json {
 
     private static String describeToken(String token) {
         String quoted = token.length() > MAX_QUOTED_TOKEN_LENGTH ? "" : " at '" + token + "'";
+        if (token.startsWith("//") || token.startsWith("/*") || token.startsWith(";")) {
+            return quoted + " (a comment in TOML starts with #)";
+        }
         return quoted
                 + token.codePoints()
                         .filter(code -> code < ' ' || code > '~')

@@ -1,5 +1,8 @@
 package org.hopproof.cli.member;
 
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Spec;
+import org.hopproof.cli.SecretOutput;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -25,6 +28,9 @@ public final class StoredPolicyCommand implements Callable<Integer> {
     private record Report(
             long asn, int storedEpoch, boolean mayBeOutdated, long[] providers, long[] peers, long[] customers) {}
 
+    @Spec
+    private CommandSpec spec;
+
     @Mixin
     private ConfigOption config;
 
@@ -44,6 +50,7 @@ public final class StoredPolicyCommand implements Callable<Integer> {
             }
             List<StoredCommitment> rows = network.commitments();
             int epoch = rows.isEmpty() ? 0 : rows.get(rows.size() - 1).epoch();
+            SecretOutput.restrictFile(spec.commandLine());
             report.printReport(
                     new Report(
                             Asn.toLong(network.asn()),

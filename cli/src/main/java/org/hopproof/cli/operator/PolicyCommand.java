@@ -1,5 +1,6 @@
 package org.hopproof.cli.operator;
 
+import org.hopproof.cli.SecretOutput;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -34,6 +35,7 @@ public final class PolicyCommand {
     void showPolicy(@Mixin TargetOptions target, @Option(names = "--json", description = "Prints JSON.") boolean isJson)
             throws IOException {
         JsonNode policy = target.readResource("policy", JsonNode.class);
+        SecretOutput.restrictFile(spec.commandLine());
         PrintWriter output = spec.commandLine().getOut();
         if (isJson) {
             output.println(policy);
@@ -53,6 +55,7 @@ public final class PolicyCommand {
             @Mixin TargetOptions target, @Option(names = "--json", description = "Prints JSON.") boolean isJson)
             throws IOException {
         JsonNode suggestion = target.readResource("policy/suggestion", JsonNode.class);
+        SecretOutput.restrictFile(spec.commandLine());
         spec.commandLine()
                 .getOut()
                 .println(

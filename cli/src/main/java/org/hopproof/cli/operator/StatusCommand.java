@@ -1,5 +1,6 @@
 package org.hopproof.cli.operator;
 
+import org.hopproof.cli.SecretOutput;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
@@ -64,6 +65,9 @@ public final class StatusCommand implements Callable<Integer> {
         ClientProfile profile = client.getProfile();
         String url = (host.tlsOnly() ? "https://" : "http://") + profile.httpAddress();
         PrintWriter output = spec.commandLine().getOut();
+        if (isCredentialShown) {
+            SecretOutput.restrictFile(spec.commandLine());
+        }
         if (isJson) {
             ObjectNode object = Json.MAPPER.valueToTree(network);
             object.put("url", url).set("host", Json.MAPPER.valueToTree(host));

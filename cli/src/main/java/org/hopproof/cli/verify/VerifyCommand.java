@@ -59,7 +59,8 @@ public final class VerifyCommand implements Callable<Integer> {
             names = "--role",
             paramLabel = "ROLE",
             description = "What the neighbor is to the verifier: customer, peer, provider, route_server,"
-                    + " route_server_client, or observer for a path seen elsewhere. Default: as the policy says.")
+                    + " route_server_client, or observer for a path seen elsewhere. 'policy' takes it from"
+                    + " the policy. Default: observer for a collector's routes, and otherwise policy.")
     private @Nullable String roleText;
 
     @Option(
@@ -95,7 +96,8 @@ public final class VerifyCommand implements Callable<Integer> {
     private final long[] verdictCounts = new long[Verdict.values().length];
     private final NormalizedPath scratchPath = new NormalizedPath();
     private long unknownLeakCount;
-    private Role role = Role.UNSPECIFIED;
+    private long observedCount;
+    private @Nullable Role role;
     private @Nullable LabTarget linkTokenSource;
     private @Nullable Result lastFailure;
 
@@ -105,7 +107,7 @@ public final class VerifyCommand implements Callable<Integer> {
             throw new BadInputException("give either an AS path or --input FILE");
         }
         if (roleText != null) {
-            role = Labels.parse(Role.class, "--role", roleText);
+            role = InputRecord.parseRoleOption("--role", roleText);
         }
         LabTarget lab = target.findLab();
         if (linkTokenOption.isEnabled(lab != null)) {
@@ -113,7 +115,7 @@ public final class VerifyCommand implements Callable<Integer> {
         }
         if (inputFile == null) {
             Route route = parseArguments();
-            verifyRoutes(pipeline -> pipeline.addRoute(route));
+            verifyRoutes((client, pipeline) -> pipeline.addRoute(route));
             return lastFailure != null
                     ? ExitCode.SOFTWARE
                     : getCount(Verdict.REFUSED) > 0 ? ExitCode.USAGE : ExitCode.OK;
@@ -123,7 +125,7 @@ public final class VerifyCommand implements Callable<Integer> {
             profiles.put(defaultVerifier, target.selectStreamProfile(defaultVerifier));
         }
         try (UpdateReader reader = UpdateReader.open(inputFile)) {
-            verifyRoutes(pipeline -> readRoutes(reader, defaultVerifier, pipeline));
+            verifyRoutes((client, pipeline) -> readRoutes(reader, defaultVerifier, client, pipeline));
             printSummary(reader.getSkipped().formatCounts());
         }
         return lastFailure == null ? ExitCode.OK : ExitCode.SOFTWARE;
@@ -149,7 +151,7 @@ public final class VerifyCommand implements Callable<Integer> {
 
     @FunctionalInterface
     private interface RouteSource {
-        void addRoutes(RoutePipeline pipeline) throws IOException;
+        void addRoutes(VerifyClient client, RoutePipeline pipeline) throws IOException;
     }
 
     private void verifyRoutes(RouteSource source) throws IOException {
@@ -161,7 +163,7 @@ public final class VerifyCommand implements Callable<Integer> {
                     evidenceFile != null,
                     this::formatRoutes,
                     (routes, text) -> printRoutes(routes, text, evidencePrinter))) {
-                source.addRoutes(pipeline);
+                source.addRoutes(client, pipeline);
             }
         }
     }
@@ -180,14 +182,22 @@ public final class VerifyCommand implements Callable<Integer> {
         return Files.newBufferedWriter(evidenceFile);
     }
 
-    private void readRoutes(UpdateReader reader, int defaultVerifier, RoutePipeline pipeline) throws IOException {
+    private void readRoutes(UpdateReader reader, int defaultVerifier, VerifyClient client, RoutePipeline pipeline) throws IOException {
         InputRecord record = new InputRecord();
         IntSet routeServers = parseRouteServers();
+        TableDumpProbe probe = new TableDumpProbe(client, routeServers);
         while (reader.readRecord(record)) {
             if (record.error != null) {
                 pipeline.addRoute(new Route(record.number, null, Result.refuse(Reason.MALFORMED_PATH, record.error)));
             } else {
                 int verifier = record.verifier != 0 ? record.verifier : defaultVerifier;
+                if (role == null && verifier != 0 && record.isObserved(verifier)) {
+                    if (record.recorderAsn == 0 && probe.isOwnDump(profiles.get(verifier), record.recorderPeers)) {
+                        record.recorder = InputRecord.Recorder.VERIFIER;
+                    } else {
+                        observedCount++;
+                    }
+                }
                 resolveSession(record, verifier, routeServers);
                 pipeline.addRoute(createRoute(reader, record, verifier));
             }
@@ -199,7 +209,7 @@ public final class VerifyCommand implements Callable<Integer> {
 
     private void resolveSession(InputRecord record, int verifier, IntSet routeServers) {
         Update update = record.update;
-        record.resolveSession(verifier, verifier == 0 && role == Role.UNSPECIFIED ? Role.OBSERVER : role);
+        record.resolveSession(verifier, verifier == 0 && role == null ? Role.OBSERVER : role);
         if (routeServers.contains(update.neighborAsn)) {
             if (update.role == Role.OBSERVER) {
                 update.neighborAsn = 0;
@@ -277,13 +287,19 @@ public final class VerifyCommand implements Callable<Integer> {
                 .getErr()
                 .println(Arrays.stream(verdictCounts).sum() + " routes: " + counts
                         + (unknownLeakCount == 0 ? "" : "; " + unknownLeakCount + " of the unknown are proven leaks"));
+        if (observedCount > 0) {
+            spec.commandLine()
+                    .getErr()
+                    .println(observedCount + " routes were read as a collector's, without a hop to this network; give"
+                            + " --role policy if its own router received them");
+        }
         if (!skippedCounts.isEmpty()) {
             spec.commandLine().getErr().println("skipped " + skippedCounts);
         }
         if (lastFailure != null) {
             spec.commandLine()
                     .getErr()
-                    .println("error: not every route was verified: " + ResultText.describeCause(lastFailure, role));
+                    .println("error: not every route was verified: " + ResultText.describeCause(lastFailure, Role.UNSPECIFIED));
         }
     }
 }

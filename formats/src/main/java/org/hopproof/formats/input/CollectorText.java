@@ -65,6 +65,8 @@ final class CollectorText {
                     PrefixText.parse(fields[prefixIndex], record.update);
                     String path = fields[pathIndex];
                     PathText.parseSegments(path, record.update);
+                    boolean isBgpreader = fields[0].equals("U") || fields[0].equals("R");
+                    record.recorder = isBgpreader ? InputRecord.Recorder.COLLECTOR : InputRecord.Recorder.ANY;
                     int peerAsn = Asn.parse(fields[peerIndex]);
                     record.peerAsn = peerAsn == RouteDecoder.AS_TRANS || path.startsWith("(") || path.startsWith("[")
                             ? 0

@@ -1,5 +1,6 @@
 package org.hopproof.formats.input;
 
+import org.hopproof.formats.text.JsonObjects;
 import com.fasterxml.jackson.core.JacksonException;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
@@ -53,7 +54,7 @@ final class JsonDocument {
     JsonDocument(String firstLine, long lineNumber, BufferedReader lines) throws IOException {
         this.lines = lines;
         currentLineNumber = lineNumber;
-        parser = Json.MAPPER.createParser(new LineFeed(firstLine));
+        parser = JsonObjects.COMMENTED_READER.createParser(new LineFeed(firstLine));
     }
 
     long getLineNumber() {

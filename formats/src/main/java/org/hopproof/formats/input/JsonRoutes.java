@@ -34,8 +34,8 @@ final class JsonRoutes {
         }
     }
 
-    static void addUpdate(ObjectNode update, RouteQueue routes) {
-        routes.addRoute(record -> record.loadLine(UpdateJson.parseLine(update.toString())));
+    static InputRecord addUpdate(ObjectNode update, RouteQueue routes) {
+        return routes.addRoute(record -> record.loadLine(UpdateJson.parseLine(update.toString())));
     }
 
     /** Returns whether {@code value} holds a route or an item that was counted as skipped. */
@@ -135,7 +135,7 @@ final class JsonRoutes {
                 update.set("prefix", prefix);
                 update.set("as_path", message.get("path"));
                 update.set("peer_asn", message.get("peer_asn"));
-                addUpdate(update, routes);
+                addUpdate(update, routes).recorder = InputRecord.Recorder.COLLECTOR;
             }
         }
     }

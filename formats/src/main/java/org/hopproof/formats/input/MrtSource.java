@@ -29,6 +29,9 @@ final class MrtSource implements UpdateReader.Source {
         record.update.role = Role.UNSPECIFIED;
         record.update.neighborAsn =
                 isSessionTypeKnown && reader.getPeerAsn() != reader.getLocalAsn() ? reader.getPeerAsn() : 0;
+        record.recorder = InputRecord.Recorder.ANY;
+        record.recorderAsn = reader.getLocalAsn();
+        record.recorderPeers = reader.getTablePeerAsns();
         record.verifier = 0;
         record.timeMillis = Double.NaN;
         return true;

@@ -1,5 +1,7 @@
 package org.hopproof.formats.input;
 
+import java.util.regex.Pattern;
+import java.nio.CharBuffer;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.StringWriter;
@@ -14,7 +16,10 @@ import org.hopproof.formats.text.PolicyList;
 
 /** Reads one network's lists from a file, a pipe or {@code -}, which may be compressed. Each error names the file. */
 public final class PolicyReader {
-    private static final int MAX_LEADING_SPACE_COUNT = 4096;
+    private static final int MAX_HEAD_LENGTH = 4096;
+
+    /** An object, an array or a block comment, after any comment lines. */
+    private static final Pattern JSON_START = Pattern.compile("\\s*+(?:(?:#|//).*+\\s*+)*+(?:[{\\[]|/\\*)");
 
     private PolicyReader() {}
 
@@ -44,12 +49,10 @@ public final class PolicyReader {
     }
 
     private static boolean isJson(BufferedReader reader) throws IOException {
-        reader.mark(MAX_LEADING_SPACE_COUNT);
-        int character = ' ';
-        for (int count = 0; count < MAX_LEADING_SPACE_COUNT && Character.isWhitespace(character); count++) {
-            character = reader.read();
-        }
+        reader.mark(MAX_HEAD_LENGTH);
+        CharBuffer head = CharBuffer.allocate(MAX_HEAD_LENGTH);
+        while (head.hasRemaining() && reader.read(head) >= 0) {}
         reader.reset();
-        return character == '{' || character == '[';
+        return JSON_START.matcher(head.flip()).lookingAt();
     }
 }

@@ -1,5 +1,7 @@
 package org.hopproof.formats.input;
 
+import org.hopproof.formats.text.JsonObjects;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStream;
@@ -22,7 +24,7 @@ public final class TextLines {
     private TextLines() {}
 
     /**
-     * Passes each line that is neither empty nor a {@code #} comment to {@code parser}, stripped. The file may be a pipe,
+     * Passes each line that is neither empty nor a {@code #} or {@code //} comment to {@code parser}, stripped. The file may be a pipe,
      * {@code -} or compressed, and is UTF-8, or UTF-16 with a byte order mark.
      *
      * @throws BadInputException with the file name and line number, if {@code parser} throws one
@@ -30,6 +32,21 @@ public final class TextLines {
     public static void parseFile(Path file, Consumer<String> parser) throws IOException {
         parseText(file, reader -> {
             parseLines(reader, parser);
+            return file;
+        });
+    }
+
+    /** As {@link #parseFile}, for the objects of {@link JsonObjects}. */
+    public static void parseJsonFile(Path file, Consumer<ObjectNode> consumer) throws IOException {
+        parseText(file, reader -> {
+            StringBuilder text = new StringBuilder();
+            for (String line = reader.readLine(); line != null; line = reader.readLine()) {
+                String content = normalizeSpaces(line).strip();
+                // A comma on its own line separates the elements of an array.
+                text.append(isEmptyRow(content) && !content.equals(",") ? "" : content)
+                        .append('\n');
+            }
+            JsonObjects.parseObjects(text.toString(), consumer);
             return file;
         });
     }
@@ -89,7 +106,7 @@ public final class TextLines {
 
     /** Returns whether the stripped {@code line} is a comment, a Markdown fence or only separators. */
     static boolean isEmptyRow(String line) {
-        return EMPTY_ROW
+        return line.startsWith("//") || EMPTY_ROW
                 .matcher(line.startsWith("#") ? removeComment(line) : line)
                 .matches();
     }

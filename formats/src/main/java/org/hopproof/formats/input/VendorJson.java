@@ -87,7 +87,7 @@ final class VendorJson {
                     .splitAsStream(joinValues(route.path("lcomms")))
                     .filter(text -> !text.isEmpty())
                     .forEach(communities::add);
-            JsonRoutes.addUpdate(update, routes);
+            JsonRoutes.addUpdate(update, routes).recorder = InputRecord.Recorder.VERIFIER;
         }
     }
 

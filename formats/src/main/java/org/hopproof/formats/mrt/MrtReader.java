@@ -116,6 +116,11 @@ public final class MrtReader {
         return localAsn;
     }
 
+    /** Returns the ASNs of the last peer index, or none. Callers must not modify them. */
+    public int[] getTablePeerAsns() {
+        return table.getPeerAsns();
+    }
+
     /** Returns the current route, which is reused, and undefined when there is an {@link #getError error}. */
     public Update getRoute() {
         return parser.getRoute();

@@ -152,6 +152,10 @@ final class TableEntries {
         record.readField("prefix", Prefixes.getByteCount(prefixLength), prefix);
     }
 
+    int[] getPeerAsns() {
+        return peerAsns;
+    }
+
     boolean hasEntry() {
         return remainingCount > 0;
     }

@@ -1,5 +1,7 @@
 package org.hopproof.formats.text;
 
+import java.util.List;
+import java.util.ArrayList;
 import com.fasterxml.jackson.core.JacksonException;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
@@ -39,30 +41,53 @@ public final class AspaJson {
             "customer", "customer_asid", "providers", "provider_set", "expires", "valid_until", "validation", "source");
 
     /**
-     * The union of one customer's records, across address families.
+     * One record.
      *
      * @param providers empty for an AS0 record
-     * @param expirySeconds the Unix time at which the first of the records expires, or {@link Long#MAX_VALUE};
-     *     {@link #FAILED} if the validator has rejected one
+     * @param expirySeconds the Unix time at which it expires, or {@link Long#MAX_VALUE}
+     * @param defect why it never counts, or null
      */
-    public record Attestation(int[] providers, long expirySeconds) {
-        static final long FAILED = Long.MIN_VALUE;
-
-        private Attestation merge(Attestation other) {
-            return new Attestation(
-                    IntStream.concat(IntStream.of(providers), IntStream.of(other.providers))
-                            .distinct()
-                            .toArray(),
-                    Math.min(expirySeconds, other.expirySeconds));
+    public record Attestation(int[] providers, long expirySeconds, @Nullable String defect) {
+        boolean isValid(long nowSeconds) {
+            return defect == null && expirySeconds > nowSeconds;
         }
     }
 
     /** @param generated when the validator produced the document, if it says so */
     public record Document(
-            Map<Integer, Attestation> attestationsByCustomer,
-            @Nullable Instant generated) {}
+            Map<Integer, List<Attestation>> attestationsByCustomer,
+            @Nullable Instant generated) {
+        /** Returns the union of each customer's valid records. As the ASPA draft requires, other records have no effect. */
+        public Map<Integer, int[]> computeProviders(long nowSeconds) {
+            Map<Integer, int[]> providersByCustomer = new HashMap<>();
+            attestationsByCustomer.forEach((customer, attestations) -> {
+                List<Attestation> valid = attestations.stream()
+                        .filter(attestation -> attestation.isValid(nowSeconds))
+                        .toList();
+                if (!valid.isEmpty()) {
+                    providersByCustomer.put(
+                            customer,
+                            valid.stream()
+                                    .flatMapToInt(attestation -> IntStream.of(attestation.providers()))
+                                    .distinct()
+                                    .toArray());
+                }
+            });
+            return providersByCustomer;
+        }
 
-    private final Map<Integer, Attestation> attestations = new HashMap<>();
+        /** Returns the Unix time at which the next valid record expires, or {@link Long#MAX_VALUE}. */
+        public long findNextExpiry(long nowSeconds) {
+            return attestationsByCustomer.values().stream()
+                    .flatMap(List::stream)
+                    .filter(attestation -> attestation.isValid(nowSeconds))
+                    .mapToLong(Attestation::expirySeconds)
+                    .min()
+                    .orElse(Long.MAX_VALUE);
+        }
+    }
+
+    private final Map<Integer, List<Attestation>> attestations = new HashMap<>();
     private @Nullable Instant generated;
     private int recordCount;
     private boolean hasRecordList;
@@ -70,23 +95,24 @@ public final class AspaJson {
     private AspaJson() {}
 
     /**
-     * Returns the providers that the records of {@code customer} name.
+     * Returns the providers that the valid records of {@code customer} name.
      *
-     * @throws BadInputException if there is no such record, or one has failed validation or expired before {@code now}
+     * @throws BadInputException if there is no such record at {@code now}
      */
     public static int[] readProviders(Reader input, int customer, Instant now) throws IOException {
-        Attestation attestation = readDocument(input).attestationsByCustomer().get(customer);
-        if (attestation == null) {
+        Document document = readDocument(input);
+        int[] providers = document.computeProviders(now.getEpochSecond()).get(customer);
+        if (providers != null) {
+            return providers;
+        }
+        List<Attestation> attestations = document.attestationsByCustomer().get(customer);
+        if (attestations == null) {
             throw new BadInputException("no ASPA record has " + Asn.format(customer) + " as its customer");
         }
-        if (attestation.expirySeconds() <= now.getEpochSecond()) {
-            throw new BadInputException("the ASPA record of " + Asn.format(customer)
-                    + (attestation.expirySeconds() == Attestation.FAILED
-                            ? " has failed validation"
-                            : " expired at " + Instant.ofEpochSecond(attestation.expirySeconds()))
-                    + "; import a validator's current output, or use 'policy set --providers'");
-        }
-        return attestation.providers();
+        Attestation first = attestations.get(0);
+        throw new BadInputException("the ASPA record of " + Asn.format(customer) + " "
+                + (first.defect() != null ? first.defect() : "expired at " + Instant.ofEpochSecond(first.expirySeconds()))
+                + "; import a validator's current output, or use 'policy set --providers'");
     }
 
     /** @throws BadInputException if any record is malformed, or the document has no list of ASPA records */
@@ -105,7 +131,7 @@ public final class AspaJson {
      */
     public static @Nullable Document findDocument(Reader input) throws IOException {
         AspaJson reader = new AspaJson();
-        try (JsonParser parser = Json.MAPPER.createParser(input)) {
+        try (JsonParser parser = JsonObjects.COMMENTED_READER.createParser(input)) {
             if (parser.nextToken() == null) {
                 throw new BadInputException("the document is empty, so no ASPA record has been found");
             }
@@ -179,14 +205,21 @@ public final class AspaJson {
                 .filter(asn -> asn != 0)
                 .distinct()
                 .toArray();
-        attestations.merge(customer, new Attestation(providers, readExpiry(record)), Attestation::merge);
+        attestations
+                .computeIfAbsent(customer, unused -> new ArrayList<>(1))
+                .add(new Attestation(providers, readExpiry(record), findDefect(record, list)));
     }
 
-    /** {@code validation} and {@code valid_until} are from {@code rpki-client -f}, and {@code source} from Routinator's jsonext. */
-    private static long readExpiry(JsonNode record) {
+    /** {@code validation} is from {@code rpki-client -f}. An empty list is an error in the RTR protocol (8210bis, 5.12). */
+    private static @Nullable String findDefect(JsonNode record, JsonNode providers) {
         if (!record.path("validation").asText("OK").equals("OK")) {
-            return Attestation.FAILED;
+            return "has failed validation";
         }
+        return providers.isEmpty() ? "has an empty list of providers, where a network without any lists AS0" : null;
+    }
+
+    /** {@code valid_until} is from {@code rpki-client -f}, and {@code source} from Routinator's jsonext. */
+    private static long readExpiry(JsonNode record) {
         LongStream endTimes = record.path("source").findValuesAsText("notAfter").stream()
                 .mapToLong(text -> parseTime("notAfter", text).getEpochSecond());
         LongStream expiries = Stream.of("expires", "valid_until")

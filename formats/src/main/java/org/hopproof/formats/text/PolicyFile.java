@@ -1,5 +1,6 @@
 package org.hopproof.formats.text;
 
+import java.util.ArrayList;
 import com.fasterxml.jackson.core.JacksonException;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.databind.JsonNode;
@@ -17,8 +18,10 @@ import org.hopproof.net.Json;
 public final class PolicyFile {
     private static final int FORMAT_VERSION = 1;
     private static final int MAX_ASNS_PER_LINE = 8;
-    private static final Pattern COMMENT_LINE = Pattern.compile("(?m)^\\h*#.*");
-    private static final Pattern JSON_START = Pattern.compile("\\s*+\\[?\\s*\\{");
+    private static final Pattern COMMENT_LINE = Pattern.compile("(?m)^\\h*(?:#|//).*");
+
+    /** An object, or an array unless it is the header of a TOML table, after an optional block comment. */
+    private static final Pattern JSON_START = Pattern.compile("(?s)\\s*+(?:/\\*.*?\\*/\\s*+)*+(?:\\{|\\[\\s*+[{/#])");
 
     private PolicyFile() {}
 
@@ -33,7 +36,7 @@ public final class PolicyFile {
         try {
             object = JSON_START.matcher(uncommented).lookingAt()
                     ? selectJsonObject(uncommented, owner)
-                    : Json.TOML.readTree(text);
+                    : Json.TOML.readTree(uncommented);
         } catch (JacksonException e) {
             throw new BadInputException(
                     Json.describeError(e, text) + "; expected lists such as providers = [64501, \"AS64502\"]", e);
@@ -50,22 +53,16 @@ public final class PolicyFile {
     }
 
     private static JsonNode selectJsonObject(String text, int owner) throws IOException {
-        try (MappingIterator<JsonNode> values = Json.MAPPER
-                .readerFor(JsonNode.class)
-                .with(JsonParser.Feature.STRICT_DUPLICATE_DETECTION)
-                .readValues(text)) {
-            List<JsonNode> objects = values.readAll();
-            if (objects.size() == 1) {
-                return objects.get(0);
-            }
-            List<JsonNode> owned = objects.stream()
-                    .filter(object -> JsonValues.readAsn("asn", object.path("asn")) == owner)
-                    .toList();
-            if (owned.size() != 1) {
-                throw new BadInputException("expected one policy for " + Asn.format(owner) + ", found " + owned.size());
-            }
-            return owned.get(0);
+        List<JsonNode> objects = new ArrayList<>();
+        JsonObjects.parseObjects(text, objects::add);
+        if (objects.size() == 1) {
+            return objects.get(0);
         }
+        objects.removeIf(object -> JsonValues.readAsn("asn", object.path("asn")) != owner);
+        if (objects.size() != 1) {
+            throw new BadInputException("expected one policy for " + Asn.format(owner) + ", found " + objects.size());
+        }
+        return objects.get(0);
     }
 
     /** Returns the TOML form, which {@link #parse} reads back. */

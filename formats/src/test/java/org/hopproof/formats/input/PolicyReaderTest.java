@@ -49,6 +49,9 @@ class PolicyReaderTest {
                 "\uFEFF\"8\";\"7\";\"-1\"\r\n;;\r\n",
                 "# title\n8, 7, -1 # transit",
                 "8 7 -1",
+                "// title\n8 7 -1",
+                "// title\n# date\n{\"customer\": 7, /* transit */ \"providers\": [8]}",
+                "/* title\n */ {\"customer\": 7, \"providers\": [8]}",
                 "\n{\"customer\": \"AS7\", \"providers\": [\"AS8\"]}"
             })
     void importsFromAPipe(String content) throws Exception {
@@ -60,6 +63,9 @@ class PolicyReaderTest {
     @ValueSource(
             strings = {
                 "providers\u00A0= [8]",
+                "// title\nproviders = [8]",
+                "// title\n{\"asn\": 7, \"providers\": [8]} // own",
+                "/* title\n */\n[ // networks\n {\"asn\": 7, \"providers\": [8 /* transit */]}]",
                 "# networks\n{\"asn\": 6, \"providers\": [9]}\n  # own\n{\"asn\": 7, \"providers\": [8]}",
                 "[\n {\"asn\": 6, \"providers\": [9]},\n {\"asn\": 7, \"providers\": [8]}\n]"
             })
@@ -100,6 +106,7 @@ class PolicyReaderTest {
             value = {
                 "providers = [8, AS9] ~ 'AS9'",
                 "providers = [\u201C8\u201D] ~ U+201C LEFT DOUBLE QUOTATION MARK",
+                "providers = [8] // transit ~ a comment in TOML starts with #",
                 "providers: [8] ~ 'providers:'"
             })
     void namesTheTokenOfATomlError(String line, String expectedToken) throws IOException {
@@ -113,6 +120,7 @@ class PolicyReaderTest {
     @ValueSource(
             strings = {
                 "provider,customer,relationship\n8,7,-1",
+                "[{\"customer\": 7, \"providers\": [9], \"expires\": 100}, {\"customer\": 7, \"providers\": [8]}]",
                 "{\"aspa\": {\"AS7\": [\"AS8\"], \"9\": [1]}}",
                 "{\"customer_asid\": 7, \"providers\": [8], \"expires\": 101, \"validation\": \"OK\"}"
             })
@@ -128,6 +136,7 @@ class PolicyReaderTest {
             {"customer_asid": 7, "providers": [8], "valid_until": 99} ~ expired at
             {"customer": 7, "providers": [8], "source": [{"validity": {"notAfter": "1970-01-01T00:00:09Z"}}]} ~ expired at
             {"customer_asid": 7, "providers": [8], "validation": "Failed"} ~ has failed validation
+            {"customer_asid": 7, "providers": []} ~ has an empty list of providers
             customer,provider,relationship ~ line 1: the header row
             """)
     void refusesAnExpiredOrFailedRecordAndReversedColumns(String content, String expectedMessage) throws IOException {

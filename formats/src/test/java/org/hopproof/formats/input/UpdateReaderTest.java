@@ -264,6 +264,48 @@ class UpdateReaderTest {
         assertThat(neighbors).containsExactly(64501, 0, 64501, 0);
     }
 
+    private static Role resolveRole(byte[] input, int verifier, Role requestedRole) throws IOException {
+        try (UpdateReader reader = UpdateReader.open(new ByteArrayInputStream(input), "input")) {
+            InputRecord record = new InputRecord();
+            assertThat(reader.readRecord(record)).isTrue();
+            assertThat(record.error).isNull();
+            record.resolveSession(verifier, requestedRole);
+            return record.update.role;
+        }
+    }
+
+    @Test
+    void mrtIsAnObserversUnlessItNamesTheVerifierAsItsRecorder() throws IOException {
+        byte[] update = decodeHex(encodeRecord(16, 4, AS4_PEER + encodeUpdate("", encodePath(1), PREFIX)));
+        byte[] table = decodeHex(PEER_INDEX + encodeRecord(13, 2, "00000000" + PREFIX + "0001" + encodeEntry("", 64501)));
+
+        assertThat(resolveRole(update, 64510, null)).isEqualTo(Role.UNSPECIFIED);
+        assertThat(resolveRole(update, 64511, null)).isEqualTo(Role.OBSERVER);
+        assertThat(resolveRole(update, 64511, Role.PEER)).isEqualTo(Role.PEER);
+        assertThat(resolveRole(table, 64510, null)).isEqualTo(Role.OBSERVER);
+        assertThat(resolveRole(table, 64510, InputRecord.parseRoleOption("role", "policy"))).isEqualTo(Role.UNSPECIFIED);
+    }
+
+    /** The verifier is AS9. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '~', textBlock = """
+            OBSERVER ~ {"type": "ris_message", "data": {"peer_asn": "1", "path": [1, 2], "announcements": [{"prefixes": ["192.0.2.0/24"]}]}}
+            OBSERVER ~ {"path": [1, 2], "announcements": [{"prefixes": ["192.0.2.0/24"]}]}
+            OBSERVER ~ {"type": "ANNOUNCE", "peer_asn": 1, "prefix": "192.0.2.0/24", "as_path": [1, 2]}
+            OBSERVER ~ BGP4MP|1|A|192.0.2.1|1|192.0.2.0/24|1 2|IGP
+            OBSERVER ~ TABLE_DUMP2|1|B|192.0.2.1|9|192.0.2.0/24|9 2|IGP
+            OBSERVER ~ A|1|192.0.2.1|1|192.0.2.0/24|1 2|IGP
+            OBSERVER ~ U|A|1|ris|rrc00|||1|192.0.2.1|192.0.2.0/24|192.0.2.1|1 2|2||
+            UNSPECIFIED ~ TABLE_DUMP2|1|B|192.0.2.1|9|192.0.2.0/24|1 2|IGP
+            UNSPECIFIED ~ {"verifier": 9, "peer_asn": 1, "as_path": [1, 2]}
+            UNSPECIFIED ~ {"ip_prefix": "192.0.2.0/24", "peer_asn": 1, "as_path": "1 2"}
+            UNSPECIFIED ~ {"as_path": [1, 2]}
+            PEER ~ {"neighbor_role": "peer", "peer_asn": 1, "as_path": [1, 2]}
+            """)
+    void collectorsTextIsAnObservers(Role expected, String line) throws IOException {
+        assertThat(resolveRole(line.getBytes(UTF_8), 9, null)).isEqualTo(expected);
+    }
+
     @Test
     void readsAnMrtFileWhoseTimestampIsTheBzip2Signature() throws IOException {
         assertThat(readRoutes(decodeHex(UPDATE_RECORD.replaceFirst("5f000000", "425a6839"))))

@@ -1,5 +1,6 @@
 package org.hopproof.http.api;
 
+import org.jspecify.annotations.Nullable;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import org.hopproof.core.BadInputException;
@@ -12,12 +13,12 @@ import org.hopproof.formats.text.UpdateJson;
 import org.hopproof.formats.text.UpdateLine;
 
 /** What a verification request says about all of its updates: the network, a default role, and whether to prove. */
-record UpdateDefaults(int verifierAsn, Role role, boolean withEvidence) {
+record UpdateDefaults(int verifierAsn, @Nullable Role role, boolean withEvidence) {
     static UpdateDefaults read(int verifierAsn, Query query) {
         String role = query.findText("role");
         return new UpdateDefaults(
                 verifierAsn,
-                role == null ? Role.UNSPECIFIED : Labels.parse(Role.class, "role", role),
+                role == null ? null : InputRecord.parseRoleOption("role", role),
                 query.getFlag("evidence"));
     }
 

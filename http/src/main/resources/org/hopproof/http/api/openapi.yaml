@@ -394,7 +394,7 @@ components:
       description: The network's operator credential, or its router credential unless the summary says operator.
   parameters:
     Asn: {name: asn, in: path, required: true, schema: {$ref: "#/components/schemas/Asn"}}
-    Role: {name: role, in: query, description: The role for updates that state none, schema: {$ref: "#/components/schemas/Role"}}
+    Role: {name: role, in: query, description: "The role for updates that state none. By default observer for a collector's record, and otherwise policy", schema: {oneOf: [$ref: "#/components/schemas/Role", {type: string, enum: [policy]}]}}
     Evidence: {name: evidence, in: query, description: Asks again and returns the proofs, schema: {type: boolean, default: false}}
     Incident: {name: incident, in: query, description: The id of one incident, schema: {type: integer}}
     Leaker: {name: leaker, in: query, schema: {$ref: "#/components/schemas/Asn"}}

@@ -31,10 +31,6 @@ import org.hopproof.net.Json;
 
 /** Reads and writes a {@link Topology} as CAIDA as-rel or as a policies file (JSON Lines). */
 public final class TopologyFiles {
-    private static final ObjectReader LINE_READER = Json.MAPPER
-            .reader()
-            .with(DeserializationFeature.FAIL_ON_TRAILING_TOKENS, DeserializationFeature.FAIL_ON_READING_DUP_TREE_KEY);
-
     private record PolicyLine(Policy policy, boolean isMember, boolean hasCustomers) {}
 
     private TopologyFiles() {}
@@ -47,8 +43,8 @@ public final class TopologyFiles {
     /** Reads a policies file. Where a line omits {@code customers}, they are the networks that list it as provider. */
     public static Topology readPolicies(Path file) throws IOException {
         Map<Integer, PolicyLine> lines = new LinkedHashMap<>();
-        TextLines.parseFile(file, text -> {
-            PolicyLine line = parsePolicyLine(text);
+        TextLines.parseJsonFile(file, object -> {
+            PolicyLine line = parsePolicyLine(object);
             if (lines.put(line.policy.asn(), line) != null) {
                 throw new BadInputException(Asn.format(line.policy.asn()) + " already has a policy on an earlier line");
             }
@@ -67,16 +63,7 @@ public final class TopologyFiles {
         return requireMember(file, new Topology(members, nonMembers));
     }
 
-    private static PolicyLine parsePolicyLine(String text) {
-        JsonNode parsed;
-        try {
-            parsed = LINE_READER.readTree(text);
-        } catch (JacksonException e) {
-            throw new BadInputException("invalid JSON: " + Json.describeCause(e), e);
-        }
-        if (!(parsed instanceof ObjectNode object)) {
-            throw new BadInputException("expected one object a line, such as {\"asn\": 64500, \"providers\": [64501]}");
-        }
+    private static PolicyLine parsePolicyLine(ObjectNode object) {
         JsonNode member = object.path("member");
         if (object.hasNonNull("member") && !member.isBoolean()) {
             throw new BadInputException("member: " + member + " is neither true nor false");

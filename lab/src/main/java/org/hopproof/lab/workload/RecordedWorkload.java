@@ -1,5 +1,6 @@
 package org.hopproof.lab.workload;
 
+import org.hopproof.core.path.Role;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -40,6 +41,9 @@ final class RecordedWorkload implements Workload {
             while (reader.readRecord(record)) {
                 if (!Double.isNaN(record.timeMillis)) {
                     timeNanos = scaleTime(record.timeMillis, speed);
+                }
+                if (record.isObserved(defaultVerifier)) {
+                    record.update.role = Role.OBSERVER;
                 }
                 addEntry(file, record, record.verifier != 0 ? record.verifier : defaultVerifier, timeNanos);
             }

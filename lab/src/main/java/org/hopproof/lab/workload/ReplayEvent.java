@@ -42,25 +42,8 @@ sealed interface ReplayEvent {
 
     static List<ReplayEvent> readFile(Path file, double speed) throws IOException {
         List<ReplayEvent> events = new ArrayList<>();
-        TextLines.parseFile(file, line -> events.add(parseEvent(events.size(), parseObject(line), speed)));
+        TextLines.parseJsonFile(file, object -> events.add(parseEvent(events.size(), object, speed)));
         return events;
-    }
-
-    private static ObjectNode parseObject(String line) {
-        if (line.strip().startsWith("[")) {
-            throw new BadInputException("expected one JSON object on each line, not an array");
-        }
-        try {
-            if (Json.MAPPER
-                            .reader(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
-                            .readTree(line)
-                    instanceof ObjectNode object) {
-                return object;
-            }
-        } catch (JacksonException e) {
-            throw new BadInputException("invalid JSON: " + Json.describeCause(e), e);
-        }
-        throw new BadInputException("expected a JSON object with time_ms and type");
     }
 
     private static ReplayEvent parseEvent(int index, ObjectNode object, double speed) {

@@ -43,6 +43,24 @@ class TopologyFilesTest {
     }
 
     @Test
+    void readsPoliciesFromAnIndentedArrayWithComments(@TempDir Path arrayDirectory) throws IOException {
+        Path file = Files.writeString(arrayDirectory.resolve("policies.json"), """
+                // exported
+                [
+                  {"asn": 1, "providers": [2]} # stub
+                  ,
+                  {
+                    "asn": 2, /* top */
+                    "providers": []
+                  }
+                ]
+                """);
+        assertThat(TopologyFiles.readPolicies(file).getMemberPolicies())
+                .map(Policy::asn)
+                .containsExactly(1, 2);
+    }
+
+    @Test
     void readsMutualTransitAndPeeringFromAsRel() throws IOException {
         int large = (int) 4_200_000_000L;
         assertThat(readAsRel(AS_REL.getBytes(UTF_8)))
@@ -103,9 +121,9 @@ class TopologyFilesTest {
             {"asn": 2, "providers": [4294967296]}; 4294967296
             {"asn": 2}; providers is missing
             {"asn": 2, "providers": [], "member": "no"}; "no" is neither
-            {"asn": 2, "providers": []} {"asn": 3, "providers": []}; invalid JSON
+            {"asn": 2, "providers": []}, {"asn": 3, "providers": []}; invalid JSON
             {"asn": 2, "providers": [1], "providers": []}; invalid JSON
-            [2]; expected one object
+            [2]; expected a JSON object
             """)
     void policiesErrorNamesLineAndValue(String line, String message) throws IOException {
         Path file = writeFile(("{\"asn\": 1, \"providers\": []}\n" + line).getBytes(UTF_8));

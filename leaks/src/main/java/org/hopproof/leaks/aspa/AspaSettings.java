@@ -1,5 +1,8 @@
 package org.hopproof.leaks.aspa;
 
+import io.netty.util.NetUtil;
+import java.net.InetAddress;
+import java.net.URI;
 import java.util.Objects;
 import org.hopproof.core.BadInputException;
 import org.hopproof.net.HttpUrls;
@@ -10,8 +13,10 @@ import org.hopproof.net.HttpUrls;
  * @param source the JSON output of an RPKI validator: a file, or an HTTP or HTTPS URL
  * @param refreshSeconds the time between two checks of the source: by default 2 s for a file and 300 s for a URL
  * @param maxAgeSeconds the age from which the records are stale and not used
+ * @param allowPlainHttp accepts plain HTTP from another machine. Off by default, because whoever can alter the records makes
+ *     the routers reject any non-member's routes; set it if the link is protected otherwise (journal/standards-review.md)
  */
-public record AspaSettings(String source, Integer refreshSeconds, Integer maxAgeSeconds) {
+public record AspaSettings(String source, Integer refreshSeconds, Integer maxAgeSeconds, boolean allowPlainHttp) {
     /** The default expire interval of the RPKI-to-Router protocol (RFC 8210). */
     private static final int DEFAULT_MAX_AGE_SECONDS = 7200;
 
@@ -21,7 +26,12 @@ public record AspaSettings(String source, Integer refreshSeconds, Integer maxAge
         }
         boolean isUrl = source.contains("://");
         if (isUrl) {
-            HttpUrls.parse("source", source);
+            URI url = HttpUrls.parse("source", source);
+            if (!allowPlainHttp && !isHttps(url) && !isLoopback(url.getHost())) {
+                throw new BadInputException("source is plain HTTP to another machine, so altered records could reject"
+                        + " routes; use HTTPS, a loopback address or a file, or set allow_plain_http = true if the link is"
+                        + " protected otherwise");
+            }
         }
         refreshSeconds = Objects.requireNonNullElse(refreshSeconds, isUrl ? 300 : 2);
         maxAgeSeconds =
@@ -35,6 +45,16 @@ public record AspaSettings(String source, Integer refreshSeconds, Integer maxAge
     /** Returns the default settings for {@code source}. */
     @SuppressWarnings("NullAway")
     public static AspaSettings of(String source) {
-        return new AspaSettings(source, null, null);
+        return new AspaSettings(source, null, null, false);
+    }
+
+    static boolean isHttps(URI url) {
+        return "https".equalsIgnoreCase(url.getScheme());
+    }
+
+    /** Resolves no name, since its address can change. */
+    private static boolean isLoopback(String host) {
+        InetAddress address = NetUtil.createInetAddressFromIpAddressString(host);
+        return address == null ? host.equalsIgnoreCase("localhost") : address.isLoopbackAddress();
     }
 }

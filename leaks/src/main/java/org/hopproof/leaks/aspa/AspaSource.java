@@ -1,5 +1,6 @@
 package org.hopproof.leaks.aspa;
 
+import java.net.URI;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.io.InputStream;
@@ -144,8 +145,10 @@ public final class AspaSource implements AutoCloseable {
 
     /** The JDK's newer HTTP client has no timeout for a body that stalls. */
     private void refreshUrl() throws IOException {
-        HttpURLConnection connection = (HttpURLConnection)
-                HttpUrls.parse("source", settings.source()).toURL().openConnection();
+        URI url = HttpUrls.parse("source", settings.source());
+        HttpURLConnection connection = (HttpURLConnection) url.toURL().openConnection();
+        // A redirect keeps the scheme, but could lead from loopback to another machine.
+        connection.setInstanceFollowRedirects(AspaSettings.isHttps(url) || settings.allowPlainHttp());
         connection.setConnectTimeout(TIMEOUT_MILLIS);
         connection.setReadTimeout(TIMEOUT_MILLIS);
         connection.setRequestProperty("Accept", "application/json");
@@ -229,7 +232,7 @@ public final class AspaSource implements AutoCloseable {
 
     private void publishRecords() {
         long nowSeconds = getNowSeconds();
-        Map<Integer, int[]> providersByCustomer = new HashMap<>();
+        Map<Integer, int[]> providersByCustomer = Map.of();
         nextChangeSeconds = Long.MAX_VALUE;
         if (snapshot == null) {
             state = AspaStatus.State.MISSING;
@@ -237,13 +240,10 @@ public final class AspaSource implements AutoCloseable {
             state = AspaStatus.State.STALE;
         } else {
             state = AspaStatus.State.CURRENT;
-            nextChangeSeconds = snapshot.generatedSeconds() + settings.maxAgeSeconds();
-            snapshot.document().attestationsByCustomer().forEach((customer, attestation) -> {
-                if (attestation.expirySeconds() > nowSeconds) {
-                    providersByCustomer.put(customer, attestation.providers());
-                    nextChangeSeconds = Math.min(nextChangeSeconds, attestation.expirySeconds());
-                }
-            });
+            providersByCustomer = snapshot.document().computeProviders(nowSeconds);
+            nextChangeSeconds = Math.min(
+                    snapshot.generatedSeconds() + settings.maxAgeSeconds(),
+                    snapshot.document().findNextExpiry(nowSeconds));
         }
         AspaRecords newRecords = AspaRecords.of(providersByCustomer);
         if (newRecords.findChangedCustomers(records).length > 0) {

@@ -45,7 +45,7 @@ class AspaSourceTest {
 
     private AspaSource startSource(String source) {
         Clock clock = new WallClock(() -> 1000 * nowSeconds.get());
-        return new AspaSource(new AspaSettings(source, 1, 3600), directory::resolve, clock, records::set);
+        return new AspaSource(new AspaSettings(source, 1, 3600, false), directory::resolve, clock, records::set);
     }
 
     private void awaitAnswer(int customer, int subject, Answer expected) throws Exception {
@@ -86,11 +86,59 @@ class AspaSourceTest {
             assertThat(records.get().getAnswer(1, 2)).isEqualTo(Answer.PROVIDER);
             assertThat(records.get().getAnswer(1, 3)).isEqualTo(Answer.PROVIDER);
             nowSeconds.addAndGet(100);
-            awaitAnswer(1, 3, Answer.NONE);
+            awaitAnswer(1, 3, Answer.NOT_PROVIDER);
+            assertThat(records.get().getAnswer(1, 2)).isEqualTo(Answer.PROVIDER);
             assertThat(records.get().getAnswer(5, 1)).isEqualTo(Answer.NOT_PROVIDER);
             nowSeconds.addAndGet(500);
             awaitAnswer(5, 1, Answer.NONE);
             assertThat(source.getStatus()).isEqualTo(new AspaStatus(State.STALE, 0, 3600L, null));
+        }
+    }
+
+    @Test
+    void recordThatIsExpiredFailedOrEmptyHasNoEffect() throws Exception {
+        Files.writeString(directory.resolve("rpki.json"), """
+                {"aspas": [
+                  {"customer_asid": 1, "providers": [3], "expires": 1700000000},
+                  {"customer_asid": 1, "providers": [2]},
+                  {"customer_asid": 1, "providers": [4], "validation": "Failed"},
+                  {"customer_asid": 1, "providers": []},
+                  {"customer_asid": 5, "providers": []}],
+                 "aspa": {"AS6": []}}
+                """);
+        try (AspaSource source = startSource("rpki.json")) {
+            assertThat(source.getStatus().recordCount()).isEqualTo(1);
+            assertThat(List.of(2, 3, 4))
+                    .map(subject -> records.get().getAnswer(1, subject))
+                    .containsExactly(Answer.PROVIDER, Answer.NOT_PROVIDER, Answer.NOT_PROVIDER);
+        }
+    }
+
+    @Test
+    void plainHttpIsAcceptedOnlyFromLoopbackUnlessAllowed() {
+        for (String host : List.of("192.0.2.1", "[2001:db8::1]", "validator.example", "127.0.0.1.example")) {
+            assertThatThrownBy(() -> AspaSettings.of("HTTP://" + host + "/json")).hasMessageContaining("plain HTTP");
+            assertThat(AspaSettings.of("https://" + host + "/json").refreshSeconds()).isEqualTo(300);
+            assertThat(new AspaSettings("http://" + host, null, null, true).refreshSeconds()).isEqualTo(300);
+        }
+        for (String host : List.of("127.0.0.2", "[::1]", "localhost")) {
+            assertThat(AspaSettings.of("http://" + host + ":8323/json").refreshSeconds()).isEqualTo(300);
+        }
+    }
+
+    @Test
+    void followsNoRedirectOverPlainHttp() throws Exception {
+        HttpServer validator = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+        validator.createContext("/json", exchange -> {
+            exchange.getResponseHeaders().set("Location", "/absent");
+            exchange.sendResponseHeaders(302, -1);
+            exchange.close();
+        });
+        validator.start();
+        try (AspaSource source = startSource(formatUrl(validator))) {
+            assertThat(waitUntil(source::getStatus, status -> status.error() != null).error()).contains("302");
+        } finally {
+            validator.stop(0);
         }
     }
 
@@ -130,7 +178,7 @@ class AspaSourceTest {
             assertThat(source.getStatus().error()).contains("--enable-aspa");
         }
         assertThatThrownBy(() -> AspaSettings.of("rtr://validator:323")).hasMessageContaining("https://host/path");
-        assertThatThrownBy(() -> new AspaSettings("rpki.json", 60, 60)).hasMessageContaining("max_age_seconds");
+        assertThatThrownBy(() -> new AspaSettings("rpki.json", 60, 60, false)).hasMessageContaining("max_age_seconds");
     }
 
     @Test
@@ -178,7 +226,7 @@ class AspaSourceTest {
         assertThat(IntStream.of(1, 2, 3, 5, 6, 1000).mapToLong(count -> AspaSource.computeRetrySeconds(300, count)))
                 .containsExactly(10L, 20L, 40L, 160L, 300L, 300L);
         assertThat(AspaSettings.of("rpki.json").maxAgeSeconds()).isEqualTo(7200);
-        assertThat(new AspaSettings("rpki.json", 10_000, null).maxAgeSeconds()).isEqualTo(20_000);
+        assertThat(new AspaSettings("rpki.json", 10_000, null, false).maxAgeSeconds()).isEqualTo(20_000);
     }
 
     private static HttpServer startValidator(HttpHandler handler) throws IOException {
@@ -266,7 +314,7 @@ class AspaSourceTest {
             }
         };
         try (AspaSource source = new AspaSource(
-                new AspaSettings(formatUrl(validator), 1, 3600), directory::resolve, clock, records::set)) {
+                new AspaSettings(formatUrl(validator), 1, 3600, false), directory::resolve, clock, records::set)) {
             awaitAnswer(1, 2, Answer.PROVIDER);
             assertThat(source.getStatus().error()).isNull();
         } finally {

@@ -245,7 +245,7 @@ public final class InterfaceBench {
                 lab.getDirectory().resolve("table.mrt"), encoder.encodeMrt().bytes());
         List<String> command = new ArrayList<>(hopproofCommand);
         command.addAll(List.of("verify", "--lab", lab.getDirectory().toString(), "--input", file.toString()));
-        command.addAll(List.of("--as", Integer.toUnsignedString(encoder.asn()), "--json"));
+        command.addAll(List.of("--as", Integer.toUnsignedString(encoder.asn()), "--role", "policy", "--json"));
         ProcessBuilder process = new ProcessBuilder(command).redirectError(ProcessBuilder.Redirect.INHERIT);
         return new ResultLineTransfer(
                 encoder.routeCount(), true, () -> process.start().getInputStream());
