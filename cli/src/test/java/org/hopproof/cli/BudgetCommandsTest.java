@@ -14,6 +14,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
+import org.hopproof.core.path.Role;
+import org.hopproof.core.path.Update;
 import org.hopproof.core.policy.Policy;
 import org.hopproof.daemon.warmup.PrivateFederation;
 import org.hopproof.http.api.ApiClient;
@@ -24,6 +26,7 @@ import org.hopproof.prover.budget.BudgetReport;
 import org.hopproof.prover.budget.BudgetSettings;
 import org.hopproof.prover.budget.BudgetState;
 import org.hopproof.prover.budget.LinkTokenList;
+import org.hopproof.verifier.Verifier;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -93,7 +96,7 @@ class BudgetCommandsTest {
     }
 
     @Test
-    void showNamesTheQuerierAndResetForgetsIt() throws IOException {
+    void showNamesTheQuerierAndTheUnlistedNeighborAndResetForgetsThem() throws IOException {
         BudgetState state =
                 federation.getDaemon().getHost().findNode(OWNER).getBudget().getState();
         int subject = IntStream.rangeClosed(3, LAST_MEMBER)
@@ -102,6 +105,14 @@ class BudgetCommandsTest {
                 .orElseThrow();
         verifyPath(2, subject);
         assertThat(runCommand(0, "budget show")).contains("AS4200000000: open", "4 of 32", "AS2 guessed AS" + subject);
+
+        Verifier verifier = federation.getDaemon().getHost().findNode(OWNER).getVerifier();
+        verifier.getEventLoop()
+                .submit(() ->
+                        verifier.openSession((id, result) -> {}).announce(1, Update.of(Role.ROUTE_SERVER, subject)))
+                .syncUninterruptibly();
+        assertThat(runCommand(0, "budget show"))
+                .contains("AS" + subject + " send routes to this network's routers, but the policy lacks them");
         assertThat(runForReport("budget reset").queriers()).isEmpty();
     }
 

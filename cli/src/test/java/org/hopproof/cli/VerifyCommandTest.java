@@ -1,6 +1,5 @@
 package org.hopproof.cli;
 
-import java.util.HexFormat;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.hopproof.cli.CommandOutput.parseLines;
 import static org.hopproof.cli.CommandOutput.runCommand;
@@ -9,6 +8,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.stream.Stream;
 import org.hopproof.core.path.LinkTokens;
@@ -158,7 +158,9 @@ class VerifyCommandTest {
         CommandOutput refused = runVerify("--input", input, "--role", "policy");
         assertThat(refused.out()).contains("192.0.2.0/24 3 4: refused", "the neighbor is AS9");
         assertThat(refused.err()).contains("skipped withdrawals: 1");
-        assertThat(runVerify("--input", input, "--role", "policy", "--route-server", "9").out()).contains("[role: route_server]");
+        assertThat(runVerify("--input", input, "--role", "policy", "--route-server", "9")
+                        .out())
+                .contains("[role: route_server]");
         assertThat(runVerify("--input", input, "--role", "observer").out()).contains("[role: observer]");
     }
 
@@ -168,7 +170,8 @@ class VerifyCommandTest {
         for (int peer : peers) {
             index.append("0200000000c0000201%08x".formatted(peer));
         }
-        String route = "00000000 18c00002 0001 0000 00000000 000d 40010100 4002060201%08x".formatted(peers[0])
+        String route = "00000000 18c00002 0001 0000 00000000 000d 40010100 4002060201%08x"
+                .formatted(peers[0])
                 .replace(" ", "");
         String records = "5f000000000d0001%08x%s5f000000000d0002%08x%s"
                 .formatted(index.length() / 2, index, route.length() / 2, route);

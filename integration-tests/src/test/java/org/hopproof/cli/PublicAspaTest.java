@@ -75,7 +75,11 @@ class PublicAspaTest {
 
     private void writeRecords(Instant generated) throws IOException {
         List<Map<String, Object>> list = records.entrySet().stream()
-                .map(record -> Map.of("customer", "AS" + record.getKey(), "providers", record.getValue()))
+                .map(record -> Map.of(
+                        "customer",
+                        "AS" + record.getKey(),
+                        "providers",
+                        record.getValue().isEmpty() ? List.of(0) : record.getValue()))
                 .toList();
         Json.MAPPER.writeValue(
                 directory.resolve("rpki.json").toFile(),

@@ -190,9 +190,13 @@ public final class Host implements Closeable {
         return hostTransport.countReachableHosts(maxCount);
     }
 
-    /** Replaces the public ASPA records that stand in for non-members, and evaluates the affected routes again. */
+    /** Replaces the public ASPA records of networks without a commitment, and evaluates the affected routes again. */
     public void setAspaRecords(AspaRecords records) {
         verifiers.setAspaRecords(records);
+    }
+
+    public AspaRecords getAspaRecords() {
+        return verifiers.getAspaRecords();
     }
 
     public HostStatistics getStatistics() {

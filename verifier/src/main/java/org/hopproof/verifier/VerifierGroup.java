@@ -105,9 +105,13 @@ public final class VerifierGroup {
         return heapBudget;
     }
 
-    /** Replaces the public records that stand in for non-members. Watched routes follow within about a second. */
+    /** Replaces the public records of networks without a commitment. Watched routes follow within about a second. */
     public void setAspaRecords(AspaRecords records) {
         aspaRecords = records;
+    }
+
+    public AspaRecords getAspaRecords() {
+        return aspaRecords;
     }
 
     /**

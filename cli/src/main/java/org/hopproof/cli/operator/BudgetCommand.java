@@ -1,10 +1,12 @@
 package org.hopproof.cli.operator;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import io.netty.handler.codec.http.HttpMethod;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Collectors;
 import org.hopproof.core.BadInputException;
 import org.hopproof.core.path.Asn;
@@ -93,7 +95,31 @@ public final class BudgetCommand {
             output.println(report.toJson());
         } else {
             printReport(report, output);
+            if (method.equals(HttpMethod.GET) && !report.queriers().isEmpty()) {
+                printAdvice(report, options.target.readResource("policy/suggestion", JsonNode.class), output);
+            }
         }
+    }
+
+    /** Honest verifiers are charged for each neighbor that the policy lacks, so a charge alone is no reason for a block. */
+    private static void printAdvice(BudgetReport report, JsonNode suggestion, PrintWriter output) {
+        Set<Long> unlistedNeighbors = suggestion
+                .path("neighbors")
+                .valueStream()
+                .filter(neighbor -> neighbor.path("relation").asText().equals("none"))
+                .map(neighbor -> neighbor.path("asn").asLong())
+                .collect(Collectors.toSet());
+        List<Long> chargedNeighbors = report.queriers().stream()
+                .flatMap(querier -> querier.subjects().stream())
+                .filter(unlistedNeighbors::contains)
+                .sorted()
+                .toList();
+        if (!chargedNeighbors.isEmpty()) {
+            output.println(formatAsns(chargedNeighbors) + " send routes to this network's routers, but the policy lacks"
+                    + " them. Run 'hopproof policy suggest'; the queriers that asked about them did nothing wrong.");
+        }
+        output.println("A verifier asks about each ASN next to this network on a route without link tokens, also a"
+                + " forged one. A block makes all of its routes through this network unknown.");
     }
 
     private static void printReport(BudgetReport report, PrintWriter output) {
@@ -123,7 +149,8 @@ public final class BudgetCommand {
         return switch (report.parseStatus()) {
             case OPEN -> "open";
             case NEAR_LIMIT -> "open, near a limit";
-            case EXHAUSTED -> "exhausted; block the queriers that spent it, then run 'hopproof budget reset'";
+            case EXHAUSTED ->
+                "exhausted; add the subjects below that are neighbors to the policy, then run 'hopproof budget reset'";
             case TOKENS_ONLY -> "only questions with a token are answered";
             case LEDGER_LOST ->
                 "counted as spent, because its ledger is missing or rolled back; run 'hopproof budget reset'";

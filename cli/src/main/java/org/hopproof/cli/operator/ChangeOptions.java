@@ -1,6 +1,5 @@
 package org.hopproof.cli.operator;
 
-import org.hopproof.http.api.ApiException;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -8,6 +7,7 @@ import java.util.stream.Collectors;
 import org.hopproof.cli.TargetOptions;
 import org.hopproof.formats.text.PolicyChange;
 import org.hopproof.formats.text.PolicyList;
+import org.hopproof.http.api.ApiException;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
@@ -29,7 +29,8 @@ final class ChangeOptions {
 
     @Option(
             names = "--force",
-            description = "Commits a change that drops a provider in use, or makes this node reject routes that it accepts.")
+            description =
+                    "Commits a change that drops a provider in use, or makes this node reject routes that it accepts.")
     private boolean isForced;
 
     @Option(names = "--json", description = "Prints JSON.")
@@ -59,8 +60,9 @@ final class ChangeOptions {
             return;
         }
         boolean isPreview = report.path("dry_run").asBoolean();
-        String outcome =
-                isPreview ? (isDryRun ? "dry run against" : "refused at") : report.path("changes").isEmpty() ? "unchanged at" : "acknowledged at";
+        String outcome = isPreview
+                ? (isDryRun ? "dry run against" : "refused at")
+                : report.path("changes").isEmpty() ? "unchanged at" : "acknowledged at";
         output.println("AS" + report.path("asn") + ": " + outcome + " epoch " + report.path("epoch"));
         for (PolicyList list : PolicyList.values()) {
             output.println(formatList(report, list.getFieldName()));

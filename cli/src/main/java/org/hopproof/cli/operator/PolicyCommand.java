@@ -1,12 +1,12 @@
 package org.hopproof.cli.operator;
 
-import org.hopproof.cli.SecretOutput;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.Map;
+import org.hopproof.cli.SecretOutput;
 import org.hopproof.cli.TargetOptions;
 import org.hopproof.cli.member.StoredPolicyCommand;
 import org.hopproof.core.BadInputException;

@@ -1,6 +1,5 @@
 package org.hopproof.cli.operator;
 
-import org.hopproof.cli.SecretOutput;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
@@ -8,6 +7,7 @@ import java.io.PrintWriter;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
+import org.hopproof.cli.SecretOutput;
 import org.hopproof.cli.TargetOptions;
 import org.hopproof.gateway.client.ClientProfile;
 import org.hopproof.http.api.ApiClient;

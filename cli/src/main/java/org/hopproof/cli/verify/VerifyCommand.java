@@ -182,7 +182,8 @@ public final class VerifyCommand implements Callable<Integer> {
         return Files.newBufferedWriter(evidenceFile);
     }
 
-    private void readRoutes(UpdateReader reader, int defaultVerifier, VerifyClient client, RoutePipeline pipeline) throws IOException {
+    private void readRoutes(UpdateReader reader, int defaultVerifier, VerifyClient client, RoutePipeline pipeline)
+            throws IOException {
         InputRecord record = new InputRecord();
         IntSet routeServers = parseRouteServers();
         TableDumpProbe probe = new TableDumpProbe(client, routeServers);
@@ -299,7 +300,8 @@ public final class VerifyCommand implements Callable<Integer> {
         if (lastFailure != null) {
             spec.commandLine()
                     .getErr()
-                    .println("error: not every route was verified: " + ResultText.describeCause(lastFailure, Role.UNSPECIFIED));
+                    .println("error: not every route was verified: "
+                            + ResultText.describeCause(lastFailure, Role.UNSPECIFIED));
         }
     }
 }

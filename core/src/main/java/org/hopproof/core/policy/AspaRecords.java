@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.hopproof.core.verdict.Answer;
+import org.jspecify.annotations.Nullable;
 
 /** Public ASPA records: the providers that each customer has published in the RPKI. Immutable. */
 public final class AspaRecords {
@@ -35,6 +36,14 @@ public final class AspaRecords {
             return Answer.NONE;
         }
         return Arrays.binarySearch(providers, subject) >= 0 ? Answer.PROVIDER : Answer.NOT_PROVIDER;
+    }
+
+    /** Returns the providers in the record of {@code customer}, without AS 0, or null without a record. */
+    public int @Nullable [] findProviders(int customer) {
+        int[] providers = providersByCustomer.get(customer);
+        return providers == null
+                ? null
+                : IntStream.of(providers).filter(asn -> asn != 0).toArray();
     }
 
     /** Returns the customers whose record was added, removed or changed since {@code older}. */

@@ -1,7 +1,7 @@
 package org.hopproof.formats.input;
 
-import org.hopproof.core.Labels;
 import org.hopproof.core.BadInputException;
+import org.hopproof.core.Labels;
 import org.hopproof.core.path.Asn;
 import org.hopproof.core.path.Role;
 import org.hopproof.core.path.Update;
@@ -63,7 +63,9 @@ public final class InputRecord {
     /** Parses the role that a user gives for all routes. {@code field} names the option in the error. */
     public static Role parseRoleOption(String field, String text) {
         try {
-            return text.strip().equalsIgnoreCase(POLICY_ROLE) ? Role.UNSPECIFIED : Labels.parse(Role.class, field, text);
+            return text.strip().equalsIgnoreCase(POLICY_ROLE)
+                    ? Role.UNSPECIFIED
+                    : Labels.parse(Role.class, field, text);
         } catch (BadInputException e) {
             throw new BadInputException(e.getMessage() + ", " + POLICY_ROLE, e);
         }

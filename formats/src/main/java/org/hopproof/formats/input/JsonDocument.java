@@ -1,6 +1,5 @@
 package org.hopproof.formats.input;
 
-import org.hopproof.formats.text.JsonObjects;
 import com.fasterxml.jackson.core.JacksonException;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
@@ -10,6 +9,7 @@ import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.Reader;
 import org.hopproof.core.BadInputException;
+import org.hopproof.formats.text.JsonObjects;
 import org.hopproof.net.Json;
 
 /**

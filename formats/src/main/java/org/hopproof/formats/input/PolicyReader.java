@@ -1,12 +1,12 @@
 package org.hopproof.formats.input;
 
-import java.util.regex.Pattern;
-import java.nio.CharBuffer;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.StringWriter;
+import java.nio.CharBuffer;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.regex.Pattern;
 import org.hopproof.core.BadInputException;
 import org.hopproof.core.path.Asn;
 import org.hopproof.formats.text.AspaJson;

@@ -1,6 +1,5 @@
 package org.hopproof.formats.input;
 
-import org.hopproof.formats.text.JsonObjects;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.BufferedReader;
 import java.io.IOException;
@@ -10,6 +9,7 @@ import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.hopproof.core.BadInputException;
+import org.hopproof.formats.text.JsonObjects;
 
 /** Lines of text as people save them, and files that are usable only as a whole: the first bad line fails them. */
 public final class TextLines {
@@ -106,9 +106,10 @@ public final class TextLines {
 
     /** Returns whether the stripped {@code line} is a comment, a Markdown fence or only separators. */
     static boolean isEmptyRow(String line) {
-        return line.startsWith("//") || EMPTY_ROW
-                .matcher(line.startsWith("#") ? removeComment(line) : line)
-                .matches();
+        return line.startsWith("//")
+                || EMPTY_ROW
+                        .matcher(line.startsWith("#") ? removeComment(line) : line)
+                        .matches();
     }
 
     /**

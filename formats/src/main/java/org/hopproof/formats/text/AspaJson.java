@@ -1,7 +1,5 @@
 package org.hopproof.formats.text;
 
-import java.util.List;
-import java.util.ArrayList;
 import com.fasterxml.jackson.core.JacksonException;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
@@ -12,7 +10,9 @@ import java.io.Reader;
 import java.time.Instant;
 import java.time.OffsetDateTime;
 import java.time.format.DateTimeParseException;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
@@ -47,7 +47,8 @@ public final class AspaJson {
      * @param expirySeconds the Unix time at which it expires, or {@link Long#MAX_VALUE}
      * @param defect why it never counts, or null
      */
-    public record Attestation(int[] providers, long expirySeconds, @Nullable String defect) {
+    public record Attestation(
+            int[] providers, long expirySeconds, @Nullable String defect) {
         boolean isValid(long nowSeconds) {
             return defect == null && expirySeconds > nowSeconds;
         }
@@ -111,7 +112,9 @@ public final class AspaJson {
         }
         Attestation first = attestations.get(0);
         throw new BadInputException("the ASPA record of " + Asn.format(customer) + " "
-                + (first.defect() != null ? first.defect() : "expired at " + Instant.ofEpochSecond(first.expirySeconds()))
+                + (first.defect() != null
+                        ? first.defect()
+                        : "expired at " + Instant.ofEpochSecond(first.expirySeconds()))
                 + "; import a validator's current output, or use 'policy set --providers'");
     }
 

@@ -14,9 +14,8 @@ import org.hopproof.net.Json;
 /** A sequence of JSON objects in a file that people edit: one a line, indented or in an array, and with comments. */
 public final class JsonObjects {
     /** Skips comments in the forms of Java and of YAML. */
-    public static final ObjectReader COMMENTED_READER = Json.MAPPER
-            .reader()
-            .withFeatures(JsonReadFeature.ALLOW_JAVA_COMMENTS, JsonReadFeature.ALLOW_YAML_COMMENTS);
+    public static final ObjectReader COMMENTED_READER =
+            Json.MAPPER.reader().withFeatures(JsonReadFeature.ALLOW_JAVA_COMMENTS, JsonReadFeature.ALLOW_YAML_COMMENTS);
 
     private JsonObjects() {}
 

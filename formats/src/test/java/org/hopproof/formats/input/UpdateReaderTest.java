@@ -277,13 +277,15 @@ class UpdateReaderTest {
     @Test
     void mrtIsAnObserversUnlessItNamesTheVerifierAsItsRecorder() throws IOException {
         byte[] update = decodeHex(encodeRecord(16, 4, AS4_PEER + encodeUpdate("", encodePath(1), PREFIX)));
-        byte[] table = decodeHex(PEER_INDEX + encodeRecord(13, 2, "00000000" + PREFIX + "0001" + encodeEntry("", 64501)));
+        byte[] table =
+                decodeHex(PEER_INDEX + encodeRecord(13, 2, "00000000" + PREFIX + "0001" + encodeEntry("", 64501)));
 
         assertThat(resolveRole(update, 64510, null)).isEqualTo(Role.UNSPECIFIED);
         assertThat(resolveRole(update, 64511, null)).isEqualTo(Role.OBSERVER);
         assertThat(resolveRole(update, 64511, Role.PEER)).isEqualTo(Role.PEER);
         assertThat(resolveRole(table, 64510, null)).isEqualTo(Role.OBSERVER);
-        assertThat(resolveRole(table, 64510, InputRecord.parseRoleOption("role", "policy"))).isEqualTo(Role.UNSPECIFIED);
+        assertThat(resolveRole(table, 64510, InputRecord.parseRoleOption("role", "policy")))
+                .isEqualTo(Role.UNSPECIFIED);
     }
 
     /** The verifier is AS9. */

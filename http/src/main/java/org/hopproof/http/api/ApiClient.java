@@ -108,7 +108,8 @@ public final class ApiClient {
 
     /** @param isForced whether to apply a change that the node would otherwise refuse with status 409 */
     public JsonNode sendPolicyChange(PolicyChange change, boolean isDryRun, boolean isForced) throws IOException {
-        return send(HttpMethod.PATCH, "policy?dry_run=" + isDryRun + "&force=" + isForced, change.toJson(), JsonNode.class);
+        return send(
+                HttpMethod.PATCH, "policy?dry_run=" + isDryRun + "&force=" + isForced, change.toJson(), JsonNode.class);
     }
 
     /** Returns readiness, the log's state and the counters of the whole host. */

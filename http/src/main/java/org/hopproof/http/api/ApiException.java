@@ -1,7 +1,7 @@
 package org.hopproof.http.api;
 
-import com.fasterxml.jackson.databind.node.MissingNode;
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.MissingNode;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.io.IOException;
 

@@ -29,7 +29,8 @@ record ChangeCheck(
     @Nullable
     String findRefusal() {
         List<String> causes = new ArrayList<>();
-        int[] droppedInUse = advisor.streamProvidersInUse().filter(this::isDropped).toArray();
+        int[] droppedInUse =
+                advisor.streamProvidersInUse().filter(this::isDropped).toArray();
         List<String> downRouters = routers.stream()
                 .filter(router -> !router.isEstablished())
                 .map(RouterStatus::address)

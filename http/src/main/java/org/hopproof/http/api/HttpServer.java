@@ -36,7 +36,8 @@ public final class HttpServer implements AutoCloseable {
         dispatcher = new Dispatcher(host, new OriginGuard(settings), workers);
         new VerdictEndpoints(host, services.leaks(), workers).addTo(dispatcher);
         new LeakEndpoints(services.leaks()).addTo(dispatcher);
-        new StatusEndpoints(host, services, new PolicyMonitor(services, host.getClock()), eventLoops, security.isTlsOnly()).addTo(dispatcher);
+        new StatusEndpoints(host, services, new PolicyMonitor(host, services), eventLoops, security.isTlsOnly())
+                .addTo(dispatcher);
         BudgetEndpoints.createEndpoints().forEach(dispatcher::addEndpoint);
         CommitmentEndpoints.createEndpoints().forEach(dispatcher::addEndpoint);
         new EnforcementEndpoints(host, services.enforcement()).createEndpoints().forEach(dispatcher::addEndpoint);

@@ -1,8 +1,5 @@
 package org.hopproof.http.api;
 
-import org.hopproof.node.Node;
-import java.util.stream.Collectors;
-import java.util.concurrent.CompletableFuture;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.EnumSet;
@@ -10,12 +7,15 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.hopproof.core.Labels;
 import org.hopproof.core.path.Asn;
 import org.hopproof.core.path.Role;
 import org.hopproof.core.policy.Policy;
 import org.hopproof.core.policy.Relation;
+import org.hopproof.node.Node;
 import org.hopproof.verifier.WatchedTable.NeighborCount;
 import org.jspecify.annotations.Nullable;
 
@@ -130,7 +130,10 @@ final class PolicyAdvisor {
      * with sessions of several roles, so one matching session is enough, unless an omitted role is provider.
      */
     List<NeighborReport> findRoleConflicts() {
-        return streamNeighbors().filter(this::hasRoleConflict).mapToObj(this::createReport).toList();
+        return streamNeighbors()
+                .filter(this::hasRoleConflict)
+                .mapToObj(this::createReport)
+                .toList();
     }
 
     private boolean hasRoleConflict(int asn) {

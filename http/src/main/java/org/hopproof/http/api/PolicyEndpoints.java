@@ -1,24 +1,21 @@
 package org.hopproof.http.api;
 
-import io.netty.handler.codec.http.HttpResponseStatus;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpResponseStatus;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.hopproof.core.BadInputException;
 import org.hopproof.core.Labels;
 import org.hopproof.core.path.Asn;
-import org.hopproof.core.path.Role;
 import org.hopproof.core.policy.Policy;
 import org.hopproof.formats.text.JsonValues;
 import org.hopproof.formats.text.PolicyChange;
@@ -208,7 +205,8 @@ record PolicyEndpoints(NodeServices services) {
         ArrayNode routes = report.put("watched_route_count", preview.watchedRouteCount())
                 .put("changed_route_count", preview.changedRouteCount())
                 .putArray("changed_routes");
-        for (Verifier.RouteChange route : preview.changes().stream().limit(maxRouteCount).toList()) {
+        for (Verifier.RouteChange route :
+                preview.changes().stream().limit(maxRouteCount).toList()) {
             routes.add(JsonValues.buildObject(generator -> {
                 UpdateJson.writeRouteFields(generator, route.route());
                 generator.writeStringField("before", Labels.format(route.before()));

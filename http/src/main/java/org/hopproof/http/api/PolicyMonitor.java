@@ -1,6 +1,7 @@
 package org.hopproof.http.api;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -13,10 +14,11 @@ import org.hopproof.core.policy.Policy;
 import org.hopproof.core.verdict.Answer;
 import org.hopproof.core.verdict.Result;
 import org.hopproof.net.Clock;
+import org.hopproof.node.Host;
 import org.hopproof.node.Node;
 
 /**
- * Finds what a network's routers and customers say against its policy, for {@code status}. Thread-safe.
+ * Finds what a network's routers, customers and public ASPA record say against its policy, for {@code status}. Thread-safe.
  *
  * <p>A check scans all watched paths, and the page polls. So concurrent requests share one check, and its warnings are
  * reused under the same policy until checks have taken no more than a twentieth of the time.
@@ -33,12 +35,14 @@ final class PolicyMonitor {
     private record Check(Policy policy, CompletableFuture<Outcome> outcome, List<String> previousWarnings) {}
 
     private final NodeServices services;
+    private final Host host;
     private final Clock clock;
     private final Map<Integer, Check> checksByAsn = new ConcurrentHashMap<>();
 
-    PolicyMonitor(NodeServices services, Clock clock) {
+    PolicyMonitor(Host host, NodeServices services) {
+        this.host = host;
         this.services = services;
-        this.clock = clock;
+        clock = host.getClock();
     }
 
     CompletableFuture<List<String>> findWarnings(Node node, Policy policy) {
@@ -62,7 +66,7 @@ final class PolicyMonitor {
             long scanNanos = clock.getMonotonicNanos() - startNanos;
             return findOmittingCustomers(node, advisor.streamCustomersInUse().toArray())
                     .thenApplyAsync(customers -> new Outcome(
-                            describeFindings(advisor, customers), startNanos + REUSE_FACTOR * scanNanos));
+                            describeFindings(policy, advisor, customers), startNanos + REUSE_FACTOR * scanNanos));
         });
     }
 
@@ -88,11 +92,12 @@ final class PolicyMonitor {
         if (result.hopCount == 0) {
             return false;
         }
-        Answer answer = result.getSenderAnswer(0) == Answer.NONE ? result.getSenderAspaAnswer(0) : result.getSenderAnswer(0);
+        Answer answer =
+                result.getSenderAnswer(0) == Answer.NONE ? result.getSenderAspaAnswer(0) : result.getSenderAnswer(0);
         return answer == Answer.NOT_PROVIDER || answer == Answer.PEER;
     }
 
-    private static List<String> describeFindings(PolicyAdvisor advisor, int[] omittingCustomers) {
+    private List<String> describeFindings(Policy policy, PolicyAdvisor advisor, int[] omittingCustomers) {
         List<String> warnings = new ArrayList<>();
         advisor.findRoleConflicts().stream()
                 .limit(AsnNames.MAX_COUNT)
@@ -102,7 +107,31 @@ final class PolicyMonitor {
                     + " do not list this network as a provider, so its providers and peers reject their routes as"
                     + " leaks; ask them to add it to their policy or public ASPA record");
         }
+        int[] published = host.getAspaRecords().findProviders(policy.asn());
+        if (published != null) {
+            compareRecord(published, policy.providers(), warnings);
+        }
         return warnings;
+    }
+
+    private static void compareRecord(int[] published, int[] committed, List<String> warnings) {
+        int[] unpublished = subtractAsns(committed, published);
+        if (unpublished.length > 0) {
+            warnings.add(
+                    "the public ASPA record of this network omits its providers " + AsnNames.format(unpublished)
+                            + ", so networks that check ASPA reject its routes through them; complete the record, or withdraw it");
+        }
+        int[] uncommitted = subtractAsns(published, committed);
+        if (uncommitted.length > 0) {
+            warnings.add("the policy omits the providers " + AsnNames.format(uncommitted)
+                    + " of this network's public ASPA record, so members reject its routes through them");
+        }
+    }
+
+    private static int[] subtractAsns(int[] asns, int[] sortedOthers) {
+        return IntStream.of(asns)
+                .filter(asn -> Arrays.binarySearch(sortedOthers, asn) < 0)
+                .toArray();
     }
 
     private static String describeConflict(PolicyAdvisor.NeighborReport neighbor) {

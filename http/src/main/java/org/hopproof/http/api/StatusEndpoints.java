@@ -1,6 +1,5 @@
 package org.hopproof.http.api;
 
-import java.util.concurrent.CompletableFuture;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.util.ArrayList;
@@ -8,6 +7,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import org.hopproof.core.Labels;
 import org.hopproof.core.path.Asn;
@@ -23,7 +23,8 @@ import org.hopproof.router.session.RouterStatus;
 import org.jspecify.annotations.Nullable;
 
 /** Health, status and metrics. Thread-safe. */
-record StatusEndpoints(Host host, NodeServices services, PolicyMonitor policies, EventLoopMonitor eventLoops, boolean isTlsOnly) {
+record StatusEndpoints(
+        Host host, NodeServices services, PolicyMonitor policies, EventLoopMonitor eventLoops, boolean isTlsOnly) {
     private static final int MAX_NAMED_NEIGHBOR_COUNT = 10;
 
     private record Health(boolean ready) {}

@@ -1,16 +1,15 @@
 package org.hopproof.http.api;
 
-import org.jspecify.annotations.Nullable;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import org.hopproof.core.BadInputException;
-import org.hopproof.core.Labels;
 import org.hopproof.core.path.Role;
 import org.hopproof.core.path.Update;
 import org.hopproof.formats.input.InputRecord;
 import org.hopproof.formats.input.PastedText;
 import org.hopproof.formats.text.UpdateJson;
 import org.hopproof.formats.text.UpdateLine;
+import org.jspecify.annotations.Nullable;
 
 /** What a verification request says about all of its updates: the network, a default role, and whether to prove. */
 record UpdateDefaults(int verifierAsn, @Nullable Role role, boolean withEvidence) {

@@ -96,10 +96,10 @@ function renderBudget(session) {
   /** @type {Alert[]} */
   const alerts = [];
   if (budget.status === "exhausted") {
-    alerts.push({ level: "invalid", text: "the privacy budget is exhausted, so questions without a link token are refused; block the queriers that spent it, then run 'hopproof budget reset'" });
+    alerts.push({ level: "invalid", text: "the privacy budget is exhausted, so questions without a link token are refused; add the subjects that are neighbors to the policy, then run 'hopproof budget reset'" });
   }
   if (probingAsns.length > 0) {
-    alerts.push({ level: "unknown", text: `${formatAsns(probingAsns.slice(0, MAX_SHOWN_SUBJECT_COUNT))} reached the limit of wrong guesses about this network's neighbors; see Privacy budget` });
+    alerts.push({ level: "unknown", text: `${formatAsns(probingAsns.slice(0, MAX_SHOWN_SUBJECT_COUNT))} reached the limit of questions about networks that the policy does not list; see Privacy budget` });
   }
   renderAlerts("budget", alerts);
 }

@@ -93,7 +93,8 @@ class ChangeCheckTest {
         "4, CUSTOMER, , false",
         "5, PEER, , false"
     })
-    void roleConflictsUnlessASessionMatchesThePolicy(int neighbor, String roles, String routeServers, boolean isConflict) {
+    void roleConflictsUnlessASessionMatchesThePolicy(
+            int neighbor, String roles, String routeServers, boolean isConflict) {
         assertThat(createAdvisor(BASE, neighbor, roles, routeServers).findRoleConflicts())
                 .hasSize(isConflict ? 1 : 0);
     }

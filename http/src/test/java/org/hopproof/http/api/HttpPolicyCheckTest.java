@@ -10,7 +10,9 @@ import static org.hopproof.net.Polling.waitUntil;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
 import org.hopproof.core.path.Role;
+import org.hopproof.core.policy.AspaRecords;
 import org.hopproof.core.policy.Policy;
 import org.hopproof.formats.text.PolicyChange;
 import org.hopproof.formats.text.PolicyList;
@@ -32,6 +34,10 @@ class HttpPolicyCheckTest extends HttpTestBase {
 
     private List<String> getWarnings(int asn) throws IOException {
         return fixture.createOperator(asn).getNetworkStatus().warnings();
+    }
+
+    private List<String> waitForWarnings(int asn) {
+        return waitUntil(() -> getWarnings(asn), warnings -> !warnings.isEmpty());
     }
 
     @Test
@@ -85,16 +91,32 @@ class HttpPolicyCheckTest extends HttpTestBase {
     @Test
     void statusWarnsTheOperatorOfARoleThatThePolicyContradicts() throws Exception {
         announceRoute(VERIFIER, Role.PEER, "64502");
-        assertThat(getWarnings(VERIFIER))
+        assertThat(waitForWarnings(VERIFIER))
                 .singleElement()
                 .asString()
                 .contains("role peer for AS64502, but the policy lists it as a provider");
-        assertThat(fixture.send("GET", "/v1/networks/64510/status", fixture.getNetwork(VERIFIER).routerCredential(), "")
+        assertThat(fixture.send(
+                                "GET",
+                                "/v1/networks/64510/status",
+                                fixture.getNetwork(VERIFIER).routerCredential(),
+                                "")
                         .body())
                 .contains("\"warnings\":[]");
 
         announceRoute(VERIFIER, Role.PROVIDER, "64502");
         waitUntil(() -> getWarnings(VERIFIER), List::isEmpty);
+    }
+
+    @Test
+    void statusWarnsOfAPublicRecordThatDiffersFromThePolicy() throws Exception {
+        fixture.host.setAspaRecords(
+                AspaRecords.of(Map.of(LEAKER, new int[] {64501, 64520}, VERIFIER, new int[] {64502})));
+
+        assertThat(getWarnings(VERIFIER)).isEmpty();
+        assertThat(waitForWarnings(LEAKER))
+                .satisfiesExactly(
+                        warning -> assertThat(warning).contains("record of this network omits its providers AS64502,"),
+                        warning -> assertThat(warning).contains("the policy omits the providers AS64520 "));
     }
 
     @Test
@@ -104,7 +126,7 @@ class HttpPolicyCheckTest extends HttpTestBase {
         assertThat(getWarnings(64502)).isEmpty();
 
         fixture.createOperator(LEAKER).changePolicy(new PolicyChange().remove(PolicyList.PROVIDERS, 64502));
-        assertThat(waitUntil(() -> getWarnings(64502), warnings -> !warnings.isEmpty()))
+        assertThat(waitForWarnings(64502))
                 .singleElement()
                 .asString()
                 .contains("the customers AS64505 do not list this network");

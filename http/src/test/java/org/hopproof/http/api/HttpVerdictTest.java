@@ -184,7 +184,8 @@ class HttpVerdictTest extends HttpTestBase {
         String jsonLine = "{\"peer_asn\": 64501, \"as_path\": [64502]}";
         for (String line : List.of(dumpLine, jsonLine)) {
             for (String path : List.of("batch?", "verify?", "verify?text&")) {
-                assertThat(fixture.sendAsOperator("POST", path + "role=policy", line).body())
+                assertThat(fixture.sendAsOperator("POST", path + "role=policy", line)
+                                .body())
                         .contains("the neighbor is AS64501");
                 // An observer's path of one AS has no hop.
                 assertThat(fixture.sendAsOperator("POST", path, line).body()).contains("\"hops\":[]");

@@ -1,10 +1,7 @@
 package org.hopproof.lab.topology;
 
-import com.fasterxml.jackson.core.JacksonException;
 import com.fasterxml.jackson.core.JsonGenerator;
-import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.ObjectReader;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
@@ -27,7 +24,6 @@ import org.hopproof.formats.input.AsRelReader;
 import org.hopproof.formats.input.TextLines;
 import org.hopproof.formats.text.JsonLines;
 import org.hopproof.formats.text.PolicyJson;
-import org.hopproof.net.Json;
 
 /** Reads and writes a {@link Topology} as CAIDA as-rel or as a policies file (JSON Lines). */
 public final class TopologyFiles {

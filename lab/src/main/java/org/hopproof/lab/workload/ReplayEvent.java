@@ -1,7 +1,5 @@
 package org.hopproof.lab.workload;
 
-import com.fasterxml.jackson.core.JacksonException;
-import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
@@ -13,7 +11,6 @@ import org.hopproof.core.Labels;
 import org.hopproof.formats.input.TextLines;
 import org.hopproof.formats.text.JsonValues;
 import org.hopproof.formats.text.PolicyChange;
-import org.hopproof.net.Json;
 
 /** One line of an events file. {@code index} counts the events from 0, and times are already divided by the speed. */
 sealed interface ReplayEvent {

@@ -21,7 +21,10 @@ class AspaSourceAddressTest {
     /** Prints the status after the first download from the URL in {@code arguments}. */
     public static void main(String[] arguments) {
         try (AspaSource source = new AspaSource(
-                new AspaSettings(arguments[0], null, null, true), Path::of, new WallClock(System::currentTimeMillis), records -> {})) {
+                new AspaSettings(arguments[0], null, null, true),
+                Path::of,
+                new WallClock(System::currentTimeMillis),
+                records -> {})) {
             System.out.println(
                     Polling.waitUntil(source::getStatus, status -> status.error() != null || status.recordCount() > 0));
         }
