@@ -1,5 +1,6 @@
 package org.hopproof.prover.budget;
 
+import com.google.protobuf.ByteString;
 import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
@@ -9,6 +10,10 @@ import org.hopproof.core.BadInputException;
 import org.hopproof.core.crypto.Secrets;
 import org.hopproof.core.crypto.Sha256;
 import org.hopproof.prover.budget.KeyedHash.Purpose;
+import org.hopproof.prover.state.AsnLists;
+import org.hopproof.prover.state.States;
+import org.hopproof.prover.state.proto.BudgetConfig;
+import org.hopproof.prover.state.proto.NetworkState;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -65,6 +70,36 @@ public final class BudgetState {
         byte[] tokenKey = deriveKey("hopproof token key v1", networkSecret);
         return new BudgetState(
                 deriveKey("hopproof limit seed v1", networkSecret), tokenKey, tokenKey, 0, 0, NO_QUERIERS, null);
+    }
+
+    /** Returns the keys, blocks and limits of a network's record. */
+    public static BudgetState fromRecord(NetworkState state) {
+        BudgetConfig config = state.getBudget();
+        return new BudgetState(
+                config.getSubjectKey().toByteArray(),
+                config.getTokenKey().toByteArray(),
+                config.getPreviousTokenKey().toByteArray(),
+                config.getOverlapEndMillis(),
+                0,
+                AsnLists.toArray(config.getBlockedQueriersList()),
+                config.hasLimitsOverride() ? States.toSettings(config.getLimitsOverride()) : null);
+    }
+
+    /** Returns this state as a field of a network's record, without the time of the last reset. */
+    public BudgetConfig toConfig() {
+        BudgetConfig.Builder config = BudgetConfig.newBuilder()
+                .setSubjectKey(ByteString.copyFrom(subjectKey))
+                .setTokenKey(ByteString.copyFrom(tokenKey))
+                .setPreviousTokenKey(overlapEndMillis == 0 ? ByteString.EMPTY : ByteString.copyFrom(previousTokenKey))
+                .setOverlapEndMillis(overlapEndMillis)
+                .addAllBlockedQueriers(AsnLists.toList(blockedQueriers));
+        return (settingsOverride == null ? config : config.setLimitsOverride(States.toLimits(settingsOverride)))
+                .build();
+    }
+
+    /** Returns the wall time of the last reset, or 0. */
+    public long getResetMillis() {
+        return resetMillis;
     }
 
     private static byte[] deriveKey(String label, byte[] secret) {

@@ -24,7 +24,7 @@ public final class Credentials {
         return METRICS_PREFIX + HexFormat.of().formatHex(derived, 0, RANDOM_LENGTH);
     }
 
-    static byte[] hash(String credential) {
+    public static byte[] hash(String credential) {
         return Sha256.hash(credential.getBytes(UTF_8));
     }
 }

@@ -1,0 +1,26 @@
+package org.hopproof.prover.state;
+
+import java.util.random.RandomGenerator;
+import org.hopproof.log.directory.Federation;
+import org.hopproof.net.Clock;
+import org.hopproof.prover.budget.BudgetSettings;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What the networks of one process have in common.
+ *
+ * @param hostLimits the limits in the host's configuration. Null for a command that runs with a recovery key or an
+ *     invitation: it does not bind itself, and writes only the changes that it is given
+ * @param random the source of seeds, keys and nonces, which must be secure and thread-safe outside a simulation
+ */
+public record LocalWriter(
+        Federation federation,
+        WriterKey key,
+        @Nullable BudgetSettings hostLimits,
+        CommitmentScheme scheme,
+        Clock clock,
+        RandomGenerator random) {
+    boolean isHost() {
+        return hostLimits != null;
+    }
+}

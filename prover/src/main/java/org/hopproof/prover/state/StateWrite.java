@@ -1,0 +1,51 @@
+package org.hopproof.prover.state;
+
+import java.util.List;
+import org.hopproof.log.register.Transaction;
+import org.hopproof.prover.state.proto.NetworkState;
+
+/** A transaction to send, with the changes that it holds. Compared by identity. */
+public final class StateWrite {
+    final List<ChangeQueue.Request> requests;
+    final ChangeQueue.Attempt attempt;
+
+    /** Whether its changes need its epoch, which otherwise is only due. */
+    final boolean isEpochRequested;
+
+    private final Transaction transaction;
+    private final NetworkState state;
+    private boolean awaitsBundle;
+
+    StateWrite(
+            Transaction transaction,
+            NetworkState state,
+            List<ChangeQueue.Request> requests,
+            ChangeQueue.Attempt attempt,
+            boolean awaitsBundle,
+            boolean isEpochRequested) {
+        this.transaction = transaction;
+        this.state = state;
+        this.requests = requests;
+        this.attempt = attempt;
+        this.awaitsBundle = awaitsBundle;
+        this.isEpochRequested = isEpochRequested;
+    }
+
+    public Transaction getTransaction() {
+        return transaction;
+    }
+
+    /** Returns the uncommitted record, which must not reach a disk. */
+    public NetworkState getState() {
+        return state;
+    }
+
+    /** Returns whether a relay must have the record's bundle first, because it replaces one that is served. */
+    public boolean awaitsBundle() {
+        return awaitsBundle;
+    }
+
+    void markSent() {
+        awaitsBundle = false;
+    }
+}
