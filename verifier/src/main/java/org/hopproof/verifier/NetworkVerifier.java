@@ -1,5 +1,8 @@
 package org.hopproof.verifier;
 
+import java.time.Duration;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import io.netty.channel.EventLoop;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -33,6 +36,11 @@ public final class NetworkVerifier implements Verifier, WatchedTable {
     final OwnPolicy ownPolicy;
     final List<Listener> leakListeners = new CopyOnWriteArrayList<>();
     final BlockedHops blockedHops = new BlockedHops();
+    volatile long holdMillis = DEFAULT_HOLD_DURATION.toMillis();
+
+    /** The number of route tables, by the name of their client. */
+    private final Map<String, Integer> tableCounts = new ConcurrentHashMap<>(0);
+
     private final int asn;
     private final VerifierGroup group;
 
@@ -125,6 +133,26 @@ public final class NetworkVerifier implements Verifier, WatchedTable {
                     sums.forEach((key, count) -> result.add(new NeighborCount(key.neighbor(), key.role(), count)));
                     return result;
                 });
+    }
+
+    @Override
+    public void setHoldDuration(Duration duration) {
+        holdMillis = duration.toMillis();
+    }
+
+    @Override
+    public CompletableFuture<Long> releaseHolds() {
+        return visitTables((table, watcher) -> table.releaseHolds())
+                .thenApply(counts -> counts.stream().mapToLong(Integer::longValue).sum());
+    }
+
+    @Override
+    public Set<String> listWatchingClients() {
+        return Set.copyOf(tableCounts.keySet());
+    }
+
+    void addTableCount(String clientName, int difference) {
+        tableCounts.merge(clientName, difference, (count, added) -> count + added == 0 ? null : count + added);
     }
 
     @Override

@@ -1,6 +1,7 @@
 package org.hopproof.verifier;
 
 import java.util.Objects;
+import java.util.function.Consumer;
 import java.util.concurrent.atomic.AtomicLong;
 import org.hopproof.core.path.Update;
 import org.hopproof.core.verdict.Reason;
@@ -79,6 +80,7 @@ final class Session implements VerifierSession, RouteTable.Listener {
                     this,
                     listener.getPrefixSource(),
                     verifier.getSharedTokens(loop));
+            verifier.addTableCount(clientName, 1);
         }
         RouteTable target = table;
         QueuedUpdate entry = loop.updates.getNextEntry();
@@ -92,10 +94,10 @@ final class Session implements VerifierSession, RouteTable.Listener {
         } else {
             entry.key = PathEncoder.hashPath(entry.path, update);
             entry.isMemoryExhausted = loop.updates.isMemoryExhausted();
-            // A refusal at a limit is reported during the call.
-            boolean mayBeRefused = entry.isMemoryExhausted || target.isNearlyFull();
+            // A refusal at a limit is reported during the call, and so is the repetition of a held leak.
+            boolean isAppliedAtOnce = entry.isMemoryExhausted || target.isNearlyFull() || !loop.log.isUsable();
             loop.updates.addUpdate(this, UpdateQueue.ANNOUNCE);
-            if (mayBeRefused) {
+            if (isAppliedAtOnce) {
                 loop.updates.runUpdates();
             }
         }
@@ -152,6 +154,7 @@ final class Session implements VerifierSession, RouteTable.Listener {
         if (table != null) {
             table.close();
             table = null;
+            verifier.addTableCount(clientName, -1);
         }
     }
 
@@ -236,7 +239,7 @@ final class Session implements VerifierSession, RouteTable.Listener {
         loop.counters.provenLeakCount += isNew ? 1 : 0;
         loop.counters.leakingRouteCount += isNew ? 1 : 0;
         WatchedTable.RouteReport leak = new WatchedTable.RouteReport(id, clientName, routeId, route, result);
-        verifier.leakListeners.forEach(leakListener -> runGuarded(() -> leakListener.onLeakStart(leak)));
+        notifyLeakListeners(leakListener -> leakListener.onLeakStart(leak));
     }
 
     @Override
@@ -250,15 +253,47 @@ final class Session implements VerifierSession, RouteTable.Listener {
     }
 
     @Override
-    public void onLeakEnd(long routeId) {
+    public boolean acceptsStaleMark() {
+        return listener.acceptsStaleMark();
+    }
+
+    @Override
+    public void onStaleMark(boolean isSet) {
+        if (listener.acceptsStaleMark()) {
+            runGuarded(() -> listener.onStaleMark(isSet));
+        }
+        notifyLeakListeners(leakListener -> leakListener.onStaleMark(id, isSet));
+    }
+
+    @Override
+    public long getHoldMillis() {
+        return verifier.holdMillis;
+    }
+
+    @Override
+    public void onLeakHold(long routeId) {
+        notifyLeakListeners(leakListener -> leakListener.onLeakHold(id, routeId));
+    }
+
+    @Override
+    public void onLeakEnd(long routeId, boolean isLapse) {
         loop.counters.leakingRouteCount--;
-        verifier.leakListeners.forEach(leakListener -> runGuarded(() -> leakListener.onLeakEnd(id, routeId)));
+        if (isLapse) {
+            notifyLeakListeners(leakListener -> leakListener.onLeakLapse(id, routeId));
+        } else {
+            notifyLeakListeners(leakListener -> leakListener.onLeakEnd(id, routeId));
+        }
+    }
+
+    @Override
+    public void onLapseEnd(long routeId) {
+        notifyLeakListeners(leakListener -> leakListener.onLapseEnd(id, routeId));
     }
 
     @Override
     public void onTableClose(int leakCount) {
         loop.counters.leakingRouteCount -= leakCount;
-        verifier.leakListeners.forEach(leakListener -> runGuarded(() -> leakListener.onSessionEnd(id)));
+        notifyLeakListeners(leakListener -> leakListener.onSessionEnd(id));
     }
 
     @Override
@@ -270,7 +305,7 @@ final class Session implements VerifierSession, RouteTable.Listener {
     @Override
     public void onMalformedRoute(long routeId, Update route, Result result) {
         WatchedTable.RouteReport report = new WatchedTable.RouteReport(id, clientName, routeId, route, result);
-        verifier.leakListeners.forEach(leakListener -> runGuarded(() -> leakListener.onMalformedRoute(report)));
+        notifyLeakListeners(leakListener -> leakListener.onMalformedRoute(report));
     }
 
     @Override
@@ -316,6 +351,10 @@ final class Session implements VerifierSession, RouteTable.Listener {
         } catch (RuntimeException | OutOfMemoryError e) {
             logListenerFailure(e);
         }
+    }
+
+    private void notifyLeakListeners(Consumer<WatchedTable.Listener> call) {
+        verifier.leakListeners.forEach(leakListener -> runGuarded(() -> call.accept(leakListener)));
     }
 
     private void runGuarded(Runnable call) {

@@ -20,6 +20,20 @@ public interface VerdictListener {
      */
     default void onSessionAbort(String cause) {}
 
+    /**
+     * Returns whether {@link #onStaleMark} ends the verdicts of all watched routes for this listener. Otherwise the session
+     * is aborted if its routes cannot each be told in time.
+     */
+    default boolean acceptsStaleMark() {
+        return false;
+    }
+
+    /**
+     * Sets or clears the stale mark, for a listener that accepts it. It is set when the log becomes stale, and cleared once
+     * every watched route has been told. While it is set, each verdict counts as Unknown, and each proven leak as held.
+     */
+    default void onStaleMark(boolean isSet) {}
+
     /** Returns whether results wait to be read, so that refreshes should pause for as long as their deadline allows. */
     default boolean isCongested() {
         return false;

@@ -1,5 +1,7 @@
 package org.hopproof.verifier;
 
+import java.time.Duration;
+import java.util.Set;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.hopproof.core.crypto.SecretHash;
@@ -9,6 +11,9 @@ import org.hopproof.core.verdict.Result;
 
 /** The watched routes of all of one network's sessions. Thread-safe. */
 public interface WatchedTable {
+    /** Half of the time for which a router keeps the records of a lost RPKI cache by default (RFC 8210, section 6). */
+    Duration DEFAULT_HOLD_DURATION = Duration.ofHours(1);
+
     /**
      * A watched route and its result. {@code route} and {@code result} are reused after the listener returns.
      *
@@ -33,10 +38,27 @@ public interface WatchedTable {
         /** Reports a new leak, or replaces the report of the same route. */
         void onLeakStart(RouteReport leak);
 
-        /** Reports that the leak was retracted, or the route withdrawn or replaced. */
+        /** Reports that the log is stale, and the leak stays rejected without a proof. */
+        default void onLeakHold(long sessionId, long routeId) {}
+
+        /** As {@link VerdictListener#onStaleMark}, for any session. */
+        default void onStaleMark(long sessionId, boolean isSet) {}
+
+        /** Reports that the leak was refuted, or the route withdrawn or replaced. */
         void onLeakEnd(long sessionId, long routeId);
 
-        /** Reports that a session with leaks was closed, which ends them all. */
+        /**
+         * Reports that the leak is no longer proven or held, although no answer refutes it. The route later gets {@link
+         * #onLeakStart} or {@link #onLapseEnd}.
+         */
+        default void onLeakLapse(long sessionId, long routeId) {
+            onLeakEnd(sessionId, routeId);
+        }
+
+        /** As {@link #onLeakEnd}, for a leak that has lapsed. */
+        default void onLapseEnd(long sessionId, long routeId) {}
+
+        /** Reports that a session with leaks, lapses or the stale mark was closed, which ends them all. */
         void onSessionEnd(long sessionId);
 
         /** Reports an announcement that was refused for its path, which is given as received. It is not watched. */
@@ -46,6 +68,15 @@ public interface WatchedTable {
     void addListener(Listener listener);
 
     void removeListener(Listener listener);
+
+    /** Sets how long proven leaks are held once the log is stale. Zero holds none. */
+    void setHoldDuration(Duration duration);
+
+    /** Ends the holds of the present log outage. Completes with their number, once the sessions have been told. */
+    CompletableFuture<Long> releaseHolds();
+
+    /** Returns the names of the clients that have announced a route in a session that is still open. */
+    Set<String> listWatchingClients();
 
     /** Reports those of a session's {@code routeIds} that still leak to the listeners again, after a new evaluation. It replaces the session's last request. */
     void repeatLeakReports(long sessionId, long[] routeIds);

@@ -1,12 +1,16 @@
 package org.hopproof.verifier;
 
+import java.util.HashSet;
+import java.util.Set;
 import java.util.HashMap;
 import java.util.Map;
 import org.hopproof.core.verdict.Result;
 
-/** Keeps the newest report of each leak of one client, as the index of leaks does. */
+/** Keeps the newest report of each proven leak of one client, as the index of leaks does. */
 final class LeakReports implements WatchedTable.Listener {
     final Map<Long, Result> resultsByRouteId = new HashMap<>();
+    final Set<Long> heldRouteIds = new HashSet<>();
+    final Set<Long> lapsedRouteIds = new HashSet<>();
     private final String clientName;
     long sessionId;
 
@@ -20,6 +24,8 @@ final class LeakReports implements WatchedTable.Listener {
         if (leak.clientName().equals(clientName)) {
             sessionId = leak.sessionId();
             resultsByRouteId.put(leak.routeId(), leak.result().copy());
+            heldRouteIds.remove(leak.routeId());
+            lapsedRouteIds.remove(leak.routeId());
         }
     }
 
@@ -27,6 +33,30 @@ final class LeakReports implements WatchedTable.Listener {
     public void onLeakEnd(long endedSessionId, long routeId) {
         if (endedSessionId == sessionId) {
             resultsByRouteId.remove(routeId);
+            heldRouteIds.remove(routeId);
+        }
+    }
+
+    @Override
+    public void onLeakHold(long heldSessionId, long routeId) {
+        if (heldSessionId == sessionId) {
+            resultsByRouteId.remove(routeId);
+            heldRouteIds.add(routeId);
+        }
+    }
+
+    @Override
+    public void onLeakLapse(long lapsedSessionId, long routeId) {
+        onLeakEnd(lapsedSessionId, routeId);
+        if (lapsedSessionId == sessionId) {
+            lapsedRouteIds.add(routeId);
+        }
+    }
+
+    @Override
+    public void onLapseEnd(long endedSessionId, long routeId) {
+        if (endedSessionId == sessionId) {
+            lapsedRouteIds.remove(routeId);
         }
     }
 
@@ -34,6 +64,8 @@ final class LeakReports implements WatchedTable.Listener {
     public void onSessionEnd(long endedSessionId) {
         if (endedSessionId == sessionId) {
             resultsByRouteId.clear();
+            heldRouteIds.clear();
+            lapsedRouteIds.clear();
         }
     }
 }

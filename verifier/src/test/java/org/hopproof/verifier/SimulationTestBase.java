@@ -73,6 +73,8 @@ abstract class SimulationTestBase {
 
         long latencyMillis;
         boolean isAborted;
+        boolean acceptsStaleMark;
+        boolean isMarkedStale;
 
         Router(VerifierClient client, int loopIndex) {
             session = client.openSession(verifier.getEventLoops().get(loopIndex), this);
@@ -106,6 +108,16 @@ abstract class SimulationTestBase {
         @Override
         public void onSessionAbort(String cause) {
             isAborted = true;
+        }
+
+        @Override
+        public boolean acceptsStaleMark() {
+            return acceptsStaleMark;
+        }
+
+        @Override
+        public void onStaleMark(boolean isSet) {
+            isMarkedStale = isSet;
         }
 
         @Override

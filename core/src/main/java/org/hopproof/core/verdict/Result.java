@@ -24,6 +24,12 @@ public final class Result {
     /** Whether the cited answers prove a leak, whatever the missing ones would say. True for every Invalid. */
     public boolean leakProven;
 
+    /**
+     * Whether a watched route had a proven leak when the log became stale, and should stay rejected. The verdict is then
+     * Unknown with {@link Reason#STALE_LOG}, and {@link #leakProven} is false.
+     */
+    public boolean leakHeld;
+
     /** Whether an Unknown could be decided if the route carried a valid link token of the undecided hop. */
     public boolean lacksLinkToken;
 
@@ -71,6 +77,7 @@ public final class Result {
         }
         hopCount = newHopCount;
         leakProven = false;
+        leakHeld = false;
         lacksLinkToken = false;
         hasAspaAnswers = false;
         detail = null;
@@ -150,6 +157,7 @@ public final class Result {
         copy.reason = reason;
         copy.rampCheck = rampCheck;
         copy.leakProven = leakProven;
+        copy.leakHeld = leakHeld;
         copy.lacksLinkToken = lacksLinkToken;
         copy.hasAspaAnswers = hasAspaAnswers;
         copy.aspaCodes = hasAspaAnswers ? Arrays.copyOf(aspaCodes, hopCount) : NO_CODES;

@@ -1,14 +1,22 @@
 package org.hopproof.verifier.watch;
 
+import org.hopproof.core.verdict.Reason;
 import org.hopproof.core.verdict.Result;
 import org.hopproof.core.verdict.Verdict;
 
-/** Packs the parts of a result whose change is pushed into a byte: two flags, the verdict (2 bits) and the reason (4). */
+/**
+ * Packs the parts of a result whose change is pushed into a byte: two flags, the verdict (2 bits) and the reason (4). A held
+ * leak has the flag of a proven one, and the reason {@link Reason#STALE_LOG}.
+ */
 final class ResultCodes {
     /** The code of a route that has not had its first result: a reason that does not exist. */
     static final int AWAITING = 15;
 
-    private static final int LEAK_PROVEN = 1 << 6;
+    /** Added to a route's code, outside its byte: it had a leak, and no result since has had the answers to refute it. */
+    static final int LAPSED = 1 << 8;
+
+    private static final int REASON_MASK = 15;
+    private static final int LEAK = 1 << 6;
     private static final int LACKS_LINK_TOKEN = 1 << 7;
     private static final Verdict[] VERDICTS = Verdict.values();
 
@@ -16,13 +24,22 @@ final class ResultCodes {
 
     static int encodeResult(Result result) {
         return (result.lacksLinkToken ? LACKS_LINK_TOKEN : 0)
-                | (result.leakProven ? LEAK_PROVEN : 0)
+                | (result.leakProven || result.leakHeld ? LEAK : 0)
                 | result.verdict.ordinal() << 4
                 | result.reason.ordinal();
     }
 
-    static boolean isLeakProven(int code) {
-        return (code & LEAK_PROVEN) != 0;
+    /** Returns whether the leak is proven or held. */
+    static boolean isLeak(int code) {
+        return (code & LEAK) != 0;
+    }
+
+    static boolean isLeakHeld(int code) {
+        return isLeak(code) && (code & REASON_MASK) == Reason.STALE_LOG.ordinal();
+    }
+
+    static boolean isLapsed(int code) {
+        return (code & LAPSED) != 0;
     }
 
     static Verdict getVerdict(int code) {

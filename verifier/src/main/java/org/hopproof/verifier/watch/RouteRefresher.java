@@ -132,6 +132,8 @@ final class RouteRefresher {
         final Timer deadline = new Timer();
         int expiryMillis;
         boolean affectsAllPaths;
+        boolean affectsHeldPaths;
+        boolean includesStaleLog;
 
         /** The verifier's own policy before these changes, or null if they do not include it. */
         @Nullable
@@ -248,6 +250,26 @@ final class RouteRefresher {
         Changes changes = openChanges(getNowMillis() + REFRESH_MARGIN_MILLIS, 0);
         changes.affectsAllPaths = true;
         changes.deadline.setIfEarlier(getNowMillis() + scanMillis);
+    }
+
+    /** Evaluates the paths with a held leak again. */
+    void refreshHeldPaths() {
+        openChanges(getNowMillis() + REFRESH_MARGIN_MILLIS, 0).affectsHeldPaths = true;
+    }
+
+    /** Returns whether some path has not been evaluated since the log last became stale. */
+    boolean hasStaleLogScan() {
+        boolean hasScan = waitingChanges != null && waitingChanges.includesStaleLog;
+        for (int index = 0; index < scans.size(); index++) {
+            Changes changes = scans.get(index).changes;
+            hasScan |= changes != null && changes.includesStaleLog;
+        }
+        return hasScan;
+    }
+
+    /** Returns whether only retries are due, on which no decided verdict depends. */
+    boolean hasOnlyUndecidedRetries() {
+        return scans.isEmpty() && waitingChanges == null && paths.getExpiringPathCount() == 0;
     }
 
     /**
@@ -383,6 +405,7 @@ final class RouteRefresher {
         OwnPolicy.Snapshot snapshot = ownPolicy.findSnapshot(log.getDirectory());
         if (wasLogUsable && !log.isUsable()) {
             refreshAllPaths(STALE_LOG_SCAN_MILLIS);
+            Objects.requireNonNull(waitingChanges).includesStaleLog = true;
         } else if (snapshot != lastSnapshot) {
             refreshAllPaths(snapshot == null ? LOST_COMMITMENT_SCAN_MILLIS : DEADLINE_MILLIS);
         }
@@ -574,7 +597,8 @@ final class RouteRefresher {
             return false;
         }
         int peeringHop = paths.getPeeringHop(pathId);
-        boolean isDue = changes.affectsAllPaths;
+        boolean isDue = changes.affectsAllPaths
+                || (changes.affectsHeldPaths && ResultCodes.isLeakHeld(paths.getResultCode(pathId)));
         boolean isDeferred = false;
         for (int position = paths.getLength(pathId) - 1; position >= 0 && !isDue; position--) {
             if (changes.asns.contains(paths.getAsn(pathId, position))) {

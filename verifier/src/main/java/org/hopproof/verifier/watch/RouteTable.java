@@ -1,5 +1,9 @@
 package org.hopproof.verifier.watch;
 
+import static org.hopproof.verifier.watch.WatchedPaths.HAS_LAPSE;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
 import static org.hopproof.verifier.watch.WatchedPaths.DECIDED;
 import static org.hopproof.verifier.watch.WatchedPaths.DEFERRED;
 import static org.hopproof.verifier.watch.WatchedPaths.EVALUATING;
@@ -40,14 +44,28 @@ public final class RouteTable extends PathSource {
         /** Returns whether earlier results still wait to be read. */
         boolean isCongested();
 
+        /** Returns whether the client takes {@link #onStaleMark} for all its routes, so that their results have no deadline. */
+        boolean acceptsStaleMark();
+
+        /** Sets the mark when the log becomes stale, and clears it once every route has been evaluated since. */
+        void onStaleMark(boolean isSet);
+
+        /** Returns how long leaks are held after the log has become stale. */
+        long getHoldMillis();
+
         void onRouteResult(long routeId, Result result, boolean isFirstResult);
 
         /** {@code isNew} is false when the route had another result with a proven leak. */
         void onLeakStart(long routeId, Update route, Result result, boolean isNew);
 
-        void onLeakEnd(long routeId);
+        void onLeakHold(long routeId);
 
-        /** Ends all leaks in one call. Not called for a table without a leak. */
+        /** With {@code isLapse} no answer refutes the leak. {@link #onLapseEnd} or {@link #onLeakStart} then follows. */
+        void onLeakEnd(long routeId, boolean isLapse);
+
+        void onLapseEnd(long routeId);
+
+        /** Ends all leaks and lapses in one call. Not called for a table without one. */
         void onTableClose(int leakCount);
 
         /** The table cannot be kept current. Unlike the other methods, this one must close it. */
@@ -93,7 +111,14 @@ public final class RouteTable extends PathSource {
     private final WatchScheduler watcher;
     private final Listener listener;
     private LongSet requestedRouteIds = LongSets.EMPTY_SET;
+    private final HoldWindow holdWindow;
+    private final List<CompletableFuture<Void>> pendingReleases = new ArrayList<>(0);
+
+    /** Proven and held leaks. */
     private int leakCount;
+
+    private int lapsedCount;
+    private boolean isMarkedStale;
     private long reportedBytes;
     private int readerCount;
     private boolean isClosed;
@@ -111,6 +136,7 @@ public final class RouteTable extends PathSource {
         routes = new WatchedRoutes(paths, prefixSource);
         this.watcher = watcher;
         this.listener = listener;
+        holdWindow = new HoldWindow(watcher.log, listener::getHoldMillis);
         refresher = new RouteRefresher(paths, ownPolicy, querier.cache(), watcher, this::refreshPath);
         watcher.addTable(this);
     }
@@ -150,6 +176,9 @@ public final class RouteTable extends PathSource {
             listener.onRouteResult(update.id, TABLE_FULL, true);
             return;
         }
+        if (!watcher.log.isUsable() && repeatHeldResult(update, pathId)) {
+            return;
+        }
         int oldSize = routes.getSize();
         endLeak(update.id, routes.putRoute(update.id, pathId, update.attributes));
         watcher.watchedRouteCount += routes.getSize() - oldSize;
@@ -173,7 +202,7 @@ public final class RouteTable extends PathSource {
         }
         OwnPolicy.Snapshot own = readView(watcher.log);
         int resultCode = paths.getResultCode(pathId);
-        boolean isLeak = ResultCodes.isLeakProven(resultCode);
+        boolean isLeak = ResultCodes.isLeak(resultCode);
         Result result = isLeak ? watcher.storedLeak : watcher.storedValid;
         paths.loadCitations(pathId, querier.asn(), own == null ? 0 : own.getEpoch(), result);
         result.leakProven = isLeak;
@@ -188,6 +217,56 @@ public final class RouteTable extends PathSource {
     /** Follows the withdrawal of {@code routeId}. */
     public void refuseMalformedRoute(long routeId, Update update, String error) {
         listener.onRouteResult(routeId, reportMalformedRoute(routeId, update, error), true);
+    }
+
+    /** An announcement that only repeats a leak keeps its hold. Returns false for any other. */
+    private boolean repeatHeldResult(QueuedUpdate update, int pathId) {
+        if (!holdWindow.isOpen() || routes.findLeakedPath(update.id) != pathId || !routes.hasPrefix(update.id, update.attributes)) {
+            return false;
+        }
+        Result result = Objects.requireNonNull(watcher.pipeline.readPath(this, update.path, 0));
+        result.leakHeld = true;
+        listener.onRouteResult(update.id, result, true);
+        return true;
+    }
+
+    /** Ends the holds of the present outage. Completes with their number, once the routes have been told. */
+    public CompletableFuture<Integer> releaseHolds() {
+        watcher.log.refresh();
+        int heldCount = watcher.log.isUsable() ? 0 : leakCount;
+        holdWindow.releaseHolds();
+        if (heldCount == 0) {
+            return CompletableFuture.completedFuture(0);
+        }
+        CompletableFuture<Void> completion = new CompletableFuture<>();
+        pendingReleases.add(completion);
+        return completion.thenApply(unused -> heldCount);
+    }
+
+    void endHoldsIfDue() {
+        if (holdWindow.pollExpiry() && leakCount > 0) {
+            refresher.refreshHeldPaths();
+        }
+        if (leakCount == 0 || watcher.log.isUsable()) {
+            completeReleases();
+        }
+    }
+
+    private void completeReleases() {
+        pendingReleases.forEach(completion -> completion.complete(null));
+        pendingReleases.clear();
+    }
+
+    void updateStaleMark() {
+        if (isMarkedStale != refresher.hasStaleLogScan()) {
+            isMarkedStale = !isMarkedStale;
+            listener.onStaleMark(isMarkedStale);
+        }
+    }
+
+    /** The mark has ended all verdicts of a client that accepts it. */
+    boolean hasMissedDeadline() {
+        return refresher.hasMissedDeadline() && !(isMarkedStale && listener.acceptsStaleMark());
     }
 
     public void withdrawRoute(long routeId) {
@@ -230,7 +309,8 @@ public final class RouteTable extends PathSource {
         watcher.removeTable(this);
         watcher.watchedRouteCount -= routes.getSize();
         watcher.routeMemory.addUsage(-reportedBytes);
-        if (leakCount > 0) {
+        completeReleases();
+        if (leakCount > 0 || lapsedCount > 0 || isMarkedStale) {
             listener.onTableClose(leakCount);
         }
         releasePaths(WatchedPaths.FIRST_ID);
@@ -252,10 +332,13 @@ public final class RouteTable extends PathSource {
 
     /**
      * Continues a scan for about {@code workUnits}, and returns false if it must wait. It waits for a congested listener
-     * unless {@code backlogMillis}, the time for the remaining scans of the event loop, no longer fits.
+     * unless {@code backlogMillis}, the time for the remaining scans of the event loop, no longer fits. A client
+     * that accepts the stale mark is also waited for while it has no verdict that could become outdated.
      */
     boolean continueScan(int workUnits, long backlogMillis) {
-        return !(refresher.mayPause(backlogMillis) && listener.isCongested()) && refresher.continueScan(workUnits);
+        boolean mayPause = refresher.mayPause(backlogMillis)
+                || (listener.acceptsStaleMark() && (isMarkedStale || refresher.hasOnlyUndecidedRetries()));
+        return !(mayPause && listener.isCongested()) && refresher.continueScan(workUnits);
     }
 
     OwnPolicy getOwnPolicy() {
@@ -272,6 +355,10 @@ public final class RouteTable extends PathSource {
             return;
         }
         int pathId = evaluation.getPathId();
+        boolean isHeld = result.reason == Reason.STALE_LOG
+                && ResultCodes.isLeak(paths.getResultCode(pathId))
+                && holdWindow.isOpen();
+        result.leakHeld = isHeld;
         int resultCode = ResultCodes.encodeResult(result);
         boolean keepsOldResult = keepsOldResult(evaluation, result, pathId);
         Change change = keepsOldResult ? Change.NONE : storeResult(evaluation, result, resultCode);
@@ -293,16 +380,52 @@ public final class RouteTable extends PathSource {
             if (keepsOldResult) {
                 paths.setFlags(pathId, MIXED, true);
             }
-            routes.setResultCode(route, resultCode);
-            if (result.leakProven) {
-                startLeak(route, evaluation.path, result, !ResultCodes.isLeakProven(oldCode));
-            } else {
-                endLeak(routes.getRouteId(route), oldCode);
+            // No route is newly rejected under a stale log, even on a path with a held leak.
+            result.leakHeld = isHeld && ResultCodes.isLeak(oldCode);
+            int routeCode = isHeld ? ResultCodes.encodeResult(result) : resultCode;
+            routes.setResultCode(route, routeCode);
+            if (result.leakProven || ResultCodes.isLeak(oldCode) || ResultCodes.isLapsed(oldCode)) {
+                updateLeak(route, oldCode, evaluation, result);
             }
-            if (oldCode != resultCode || change == Change.LEAK_HOPS) {
+            if ((oldCode & ~ResultCodes.LAPSED) != routeCode || change == Change.LEAK_HOPS) {
                 listener.onRouteResult(routes.getRouteId(route), result, oldCode == ResultCodes.AWAITING);
             }
         }
+    }
+
+    /** Reports what {@code result} means for the leak that a route has, or had with {@code oldCode}. */
+    private void updateLeak(int route, int oldCode, Evaluation evaluation, Result result) {
+        long routeId = routes.getRouteId(route);
+        if (result.leakProven) {
+            lapsedCount -= ResultCodes.isLapsed(oldCode) ? 1 : 0;
+            startLeak(route, evaluation.path, result, !ResultCodes.isLeak(oldCode));
+        } else if (result.leakHeld) {
+            listener.onLeakHold(routeId);
+        } else if (lacksAnswersOfLeak(evaluation, result)) {
+            routes.setResultCode(route, routes.getResultCode(route) | ResultCodes.LAPSED);
+            paths.setFlags(evaluation.getPathId(), HAS_LAPSE, true);
+            if (ResultCodes.isLeak(oldCode)) {
+                leakCount--;
+                lapsedCount++;
+                listener.onLeakEnd(routeId, true);
+            }
+        } else {
+            endLeak(routeId, oldCode);
+        }
+    }
+
+    private boolean lacksAnswersOfLeak(Evaluation evaluation, Result result) {
+        if (result.reason == Reason.STALE_LOG || result.verdict == Verdict.REFUSED) {
+            return true;
+        }
+        return (evaluation.isRetryable || result.reason == Reason.BUDGET_EXCEEDED)
+                && !refutesLeak(result, evaluation.getPathId());
+    }
+
+    /** Returns whether {@code result}, which proves no leak, contradicts or has renewed the answers of the path's last one. */
+    private boolean refutesLeak(Result result, int pathId) {
+        return result.rampCheck == Verdict.VALID
+                || (paths.getLeak(pathId).citedEnds() & ~LeakSummary.findCitedEnds(result)) == 0;
     }
 
     /** Makes {@code result} that of all of the path's routes, and returns how it may differ from what they were told. */
@@ -310,13 +433,16 @@ public final class RouteTable extends PathSource {
         int pathId = evaluation.getPathId();
         boolean isMixed = paths.hasFlag(pathId, MIXED);
         boolean isReportDue = paths.hasFlag(pathId, REPORT_DUE);
-        boolean isSameCode = resultCode == paths.getResultCode(pathId) && !isMixed;
+        boolean hadLapse = paths.hasFlag(pathId, HAS_LAPSE);
+        boolean keepsLapse = hadLapse && !result.leakProven && lacksAnswersOfLeak(evaluation, result);
+        boolean isSameCode = resultCode == paths.getResultCode(pathId) && !isMixed && hadLapse == keepsLapse;
         paths.setResult(pathId, resultCode, findPeeringHop(result, evaluation.path.getHopCount()));
         paths.setFlags(pathId, DECIDED, result.verdict == Verdict.VALID || result.leakProven);
         if (result.verdict.isDecided() && !result.hasAspaAnswers) {
             paths.keepCitations(pathId, result, getViewVersion());
         }
         if (!result.leakProven) {
+            paths.setFlags(pathId, HAS_LAPSE, keepsLapse);
             return isSameCode ? Change.NONE : Change.DETAILS;
         }
         int citationHash = LeakSummary.hashCitations(result);
@@ -374,12 +500,8 @@ public final class RouteTable extends PathSource {
         if (!(evaluation.isRetryable || isRefused) || result.reason == Reason.STALE_LOG) {
             return false;
         }
-        boolean hadLeak = ResultCodes.isLeakProven(paths.getResultCode(pathId));
-        boolean isContradicted = hadLeak
-                ? result.rampCheck == Verdict.VALID
-                        || (paths.getLeak(pathId).citedEnds() & ~LeakSummary.findCitedEnds(result)) == 0
-                : result.leakProven;
-        if (isContradicted) {
+        boolean hadLeak = ResultCodes.isLeak(paths.getResultCode(pathId));
+        if (hadLeak ? refutesLeak(result, pathId) : result.leakProven) {
             return false;
         }
         paths.startExpiry(pathId, refresher.getExpiryMillis());
@@ -415,9 +537,12 @@ public final class RouteTable extends PathSource {
     }
 
     private void endLeak(long routeId, int oldCode) {
-        if (ResultCodes.isLeakProven(oldCode)) {
+        if (ResultCodes.isLeak(oldCode)) {
             leakCount--;
-            listener.onLeakEnd(routeId);
+            listener.onLeakEnd(routeId, false);
+        } else if (ResultCodes.isLapsed(oldCode)) {
+            lapsedCount--;
+            listener.onLapseEnd(routeId);
         }
     }
 
@@ -470,7 +595,7 @@ public final class RouteTable extends PathSource {
     }
 
     private long countBytes() {
-        return paths.getByteCount() + routes.getByteCount() + BYTES_PER_LEAK * leakCount;
+        return paths.getByteCount() + routes.getByteCount() + BYTES_PER_LEAK * (leakCount + lapsedCount);
     }
 
     /** Only a compaction shrinks the arrays, so this reports only growth. */

@@ -164,7 +164,9 @@ public final class WatchScheduler {
         long remainingWorkUnits = expiryWorkUnits;
         for (RouteTable table : tables) {
             table.compactIfNeeded();
+            table.endHoldsIfDue();
             table.refresher.startScanIfDue(estimator.estimateMillis(expiryWorkUnits));
+            table.updateStaleMark();
             remainingWorkUnits += table.refresher.getRemainingWorkUnits(table.routes.getSize());
             if (table.refresher.isScanning()) {
                 scanningTables.add(table);
@@ -183,7 +185,7 @@ public final class WatchScheduler {
         tickMillis = nowMillis;
         if (nowMillis - resumeMillis >= RouteRefresher.EXPIRY_SCAN_MILLIS && !scanningTables.isEmpty()) {
             scanningTables.stream()
-                    .filter(table -> table.refresher.hasMissedDeadline())
+                    .filter(RouteTable::hasMissedDeadline)
                     .toList()
                     .forEach(RouteTable::abort);
         }

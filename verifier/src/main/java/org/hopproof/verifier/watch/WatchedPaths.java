@@ -46,6 +46,9 @@ final class WatchedPaths extends PathStore {
     /** A listener awaits another report of some of the path's leaks. */
     static final int REPORT_DUE = 4096;
 
+    /** Some route may have {@link ResultCodes#LAPSED}. */
+    static final int HAS_LAPSE = 8192;
+
     /** The record has the citations of a Valid or Invalid result, and in place of the expiry the version of their view. */
     private static final int HAS_CITATIONS = 1 << 15;
 

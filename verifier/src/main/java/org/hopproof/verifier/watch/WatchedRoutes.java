@@ -95,10 +95,10 @@ final class WatchedRoutes {
                         + prefetchRoute(read(route, PREVIOUS));
     }
 
-    /** Returns the path of {@code routeId} if its last result has a proven leak, and else {@link WatchedPaths#NO_PATH}. */
+    /** Returns the path of {@code routeId} if its last result has a proven or held leak, and else {@link WatchedPaths#NO_PATH}. */
     int findLeakedPath(long routeId) {
         int route = findRoute(routeId);
-        return route != NO_ROUTE && ResultCodes.isLeakProven(getResultCode(route)) ? getPathId(route) : NO_PATH;
+        return route != NO_ROUTE && ResultCodes.isLeak(getResultCode(route)) ? getPathId(route) : NO_PATH;
     }
 
     /**
@@ -173,6 +173,19 @@ final class WatchedRoutes {
 
     void setResultCode(int route, int resultCode) {
         write(route, STATE, (read(route, STATE) & ~CODE_MASK) | resultCode);
+    }
+
+    /** Returns whether the watched route {@code routeId} has the prefix of {@code update}. An id's prefix in a source is fixed. */
+    boolean hasPrefix(long routeId, Update update) {
+        if (prefixSource != null) {
+            return true;
+        }
+        Update stored = new Update();
+        loadPrefix(findRoute(routeId), stored);
+        return stored.ipVersion == update.ipVersion
+                && stored.prefixLength == update.prefixLength
+                && stored.prefixHigh == update.prefixHigh
+                && stored.prefixLow == update.prefixLow;
     }
 
     void loadPrefix(int route, Update update) {
