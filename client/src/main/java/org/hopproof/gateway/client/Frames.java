@@ -11,7 +11,10 @@ public final class Frames {
     public static final int MAGIC = 'H' << 24 | 'P' << 16 | 'R' << 8 | 'S';
 
     /** The newest version. A server also speaks every earlier one. */
-    public static final int VERSION = 2;
+    public static final int VERSION = 3;
+
+    /** From this version on, a client must honor {@link #STALE_MARK}. */
+    public static final int STALE_MARK_VERSION = 3;
 
     public static final int HEARTBEAT_INTERVAL_MILLIS = 200;
     static final int SERVING_FLAG = 1;
@@ -38,6 +41,7 @@ public final class Frames {
     public static final int DENIED = 0x86;
     public static final int HEARTBEAT = 0x87;
     public static final int ERROR = 0x88;
+    public static final int STALE_MARK = 0x89;
 
     private Frames() {}
 
@@ -97,6 +101,11 @@ public final class Frames {
             output.writeByte(isServing ? SERVING_FLAG : 0);
         }
         endFrame(output, start, HEARTBEAT);
+    }
+
+    public static void writeStaleMark(ByteBuf output, int sessionId, boolean isSet) {
+        writeHeader(output, STALE_MARK, Integer.BYTES + 1);
+        output.writeInt(sessionId).writeBoolean(isSet);
     }
 
     /** Writes a frame whose body is a session id followed by UTF-8 text. */

@@ -25,6 +25,7 @@ public final class ResultCodec {
     private static final int LEAK_PROVEN_FLAG = 4;
     private static final int LACKS_TOKEN_FLAG = 8;
     private static final int ASPA_FLAG = 16;
+    private static final int LEAK_HELD_FLAG = 32;
 
     /** A frame's header and three ids. */
     private static final int MAX_PREFIX_LENGTH = 20;
@@ -81,6 +82,7 @@ public final class ResultCodec {
         Reason reason = result.reason;
         if (version > 1) {
             flags |= (result.leakProven ? LEAK_PROVEN_FLAG : 0)
+                    | (result.leakHeld ? LEAK_HELD_FLAG : 0)
                     | (result.lacksLinkToken ? LACKS_TOKEN_FLAG : 0)
                     | (result.hasAspaAnswers ? ASPA_FLAG : 0);
         } else if (reason == Reason.NEIGHBOR_UNLISTED) {
@@ -153,6 +155,7 @@ public final class ResultCodec {
         result.reason = decodeConstant(REASONS, "reason", head >> 16 & 0xFF);
         result.rampCheck = decodeConstant(VERDICTS, "ramp_check", head >> 8 & 0xFF);
         result.leakProven = (head & LEAK_PROVEN_FLAG) != 0;
+        result.leakHeld = (head & LEAK_HELD_FLAG) != 0;
         result.lacksLinkToken = (head & LACKS_TOKEN_FLAG) != 0;
         readHops(bytes, start + HEAD_LENGTH, hopsEnd, result);
         if (hasVariablePart) {

@@ -83,6 +83,20 @@ public final class StreamClient {
     /** Starts connecting. {@code timeout} bounds the wait for each result, the connection's set-up included. */
     public StreamClient(
             Transport transport, EventLoop eventLoop, Address address, Fingerprint hostFingerprint, Duration timeout) {
+        this(transport, eventLoop, address, hostFingerprint, timeout, false);
+    }
+
+    /**
+     * With {@code acceptsStaleMark} every listener must implement {@link StreamListener#onStaleMark}. The node then keeps a
+     * session of any size through a log outage.
+     */
+    public StreamClient(
+            Transport transport,
+            EventLoop eventLoop,
+            Address address,
+            Fingerprint hostFingerprint,
+            Duration timeout,
+            boolean acceptsStaleMark) {
         this.address = address;
         timeoutTicks = (int) (timeout.toMillis() / TICK_MILLIS) + 1;
         timedOut = Result.refuse(Reason.TIMEOUT, "no result from " + address + " in " + timeout.toMillis() + " ms");
@@ -95,7 +109,7 @@ public final class StreamClient {
         channel = connected.channel();
         ticker = eventLoop.scheduleWithFixedDelay(
                 TaskGuard.guardTask(this::advanceTick), TICK_MILLIS, TICK_MILLIS, TimeUnit.MILLISECONDS);
-        Frames.writeGreeting(getOutput(), Frames.HELLO, Frames.VERSION);
+        Frames.writeGreeting(getOutput(), Frames.HELLO, acceptsStaleMark ? Frames.VERSION : Frames.STALE_MARK_VERSION - 1);
         connected.addListener(future -> {
             if (!future.isSuccess()) {
                 disconnect(future.cause());
@@ -332,9 +346,17 @@ public final class StreamClient {
             switch (type) {
                 case Frames.OPENED, Frames.DENIED -> handleOpenReply(type, body);
                 case Frames.WELCOME -> Frames.readGreeting(body.array(), body.readerIndex(), body.readableBytes());
+                case Frames.STALE_MARK -> handleStaleMark(body);
                 case Frames.ERROR -> disconnect(body.toString(UTF_8));
                 case Frames.HEARTBEAT -> isServing = (body.readByte() & Frames.SERVING_FLAG) != 0;
                 default -> throw new CorruptedFrameException("frame type " + type + " is undefined");
+            }
+        }
+
+        private void handleStaleMark(ByteBuf body) {
+            StreamSession session = sessions.get(body.readInt());
+            if (session != null) {
+                session.countStaleMark(body.readBoolean());
             }
         }
 

@@ -11,6 +11,12 @@ public interface StreamListener {
     /** Reports a new verdict for the route of the latest announce of {@code routeId} that has had its result. */
     default void onVerdictChange(long routeId, Result result) {}
 
+    /**
+     * Called only on a client that accepts the stale mark. The node sets it when its log becomes stale, and clears it once
+     * each watched route has had its change. While it is set, each verdict counts as Unknown, and each proven leak as held.
+     */
+    default void onStaleMark(boolean isSet) {}
+
     /** Reports that the connection ended, so that the session's routes are no longer watched. */
     default void onSessionLost(String cause) {}
 }

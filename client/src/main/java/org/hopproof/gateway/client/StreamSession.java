@@ -22,10 +22,20 @@ public final class StreamSession {
     boolean isWarm;
     private final StreamClient client;
 
+    /** Each of the node's threads sets and clears a mark of its own. */
+    private int staleMarkCount;
+
     StreamSession(StreamClient client, int id, StreamListener listener) {
         this.client = client;
         this.id = id;
         this.listener = listener;
+    }
+
+    void countStaleMark(boolean isSet) {
+        staleMarkCount += isSet ? 1 : -1;
+        if (staleMarkCount == (isSet ? 1 : 0)) {
+            listener.onStaleMark(isSet);
+        }
     }
 
     /** Completes when the node accepts the credential; fails with an IOException if it is denied or unreachable. */

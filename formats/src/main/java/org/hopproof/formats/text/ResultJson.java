@@ -24,7 +24,7 @@ import org.hopproof.core.verdict.VerdictRules;
 import org.hopproof.net.Json;
 
 /**
- * The JSON form of a result. {@code lacks_link_token}, {@code detail}, {@code evidence} (base64) and a hop's {@code
+ * The JSON form of a result. {@code leak_held}, {@code lacks_link_token}, {@code detail}, {@code evidence} (base64) and a hop's {@code
  * aspa_citations} appear only when the result has them.
  */
 public final class ResultJson {
@@ -84,6 +84,9 @@ public final class ResultJson {
         writeLabel(generator, RAMP_CHECK, VERDICTS[result.rampCheck.ordinal()]);
         generator.writeFieldName(LEAK_PROVEN);
         generator.writeBoolean(result.leakProven);
+        if (result.leakHeld) {
+            generator.writeBooleanField("leak_held", true);
+        }
         if (result.lacksLinkToken) {
             generator.writeBooleanField("lacks_link_token", true);
         }
@@ -208,6 +211,7 @@ public final class ResultJson {
         result.reason = object.hasNonNull("reason") ? readLabel(Reason.class, object, "reason") : Reason.NONE;
         result.rampCheck = readLabel(Verdict.class, object, "ramp_check");
         result.leakProven = object.path("leak_proven").asBoolean(result.verdict == Verdict.INVALID);
+        result.leakHeld = object.path("leak_held").asBoolean();
         result.lacksLinkToken = object.path("lacks_link_token").asBoolean();
         result.detail = object.path("detail").textValue();
         for (int hop = 0; hop < hops.size(); hop++) {

@@ -111,6 +111,9 @@ public final class ResultText {
         if (result.leakProven) {
             return cause + ", but a leak is proven: " + describeLeak(result, statedRole);
         }
+        if (result.leakHeld) {
+            return cause + ", but it holds the rejection of a leak that it had proven";
+        }
         return result.lacksLinkToken ? cause + "; the route carries no valid link token of that hop" : cause;
     }
 
