@@ -33,6 +33,9 @@ final class BgpBatch extends MessageBatch {
     /** Its detail is the hash of the rejected path. */
     private static final int RELAYED_REJECTION = 3;
 
+    /** The same for a rejection that its node only holds. */
+    private static final int RELAYED_HOLD = 6;
+
     /** So many entries and their counterparts in the table fit in the first-level cache. */
     private static final int LOOKUP_GROUP_SIZE = 48;
 
@@ -122,8 +125,11 @@ final class BgpBatch extends MessageBatch {
         long pathHash = RouterCommunities.findValue(route, asn, Rejections.REJECTED_PATH_FUNCTION);
         boolean isRejection =
                 parser.getAttributeError() == null && route.pathLength == 0 && pathHash != RouterCommunities.NO_VALUE;
+        boolean isHeld = RouterCommunities.hasCommunity(
+                route, asn, RouterCommunities.VERDICT_FUNCTION, RouterCommunities.HELD_REJECTION);
+        int kind = !isRejection ? WITHDRAWAL : isHeld ? RELAYED_HOLD : RELAYED_REJECTION;
         while (parser.nextAnnouncement()) {
-            routes.addRow(route, parser.getPathId(), isRejection ? RELAYED_REJECTION : WITHDRAWAL, (int) pathHash);
+            routes.addRow(route, parser.getPathId(), kind, (int) pathHash);
         }
     }
 
@@ -198,7 +204,8 @@ final class BgpBatch extends MessageBatch {
             int detail = routes.getDetail(row);
             switch (routes.getKind(row)) {
                 case WITHDRAWAL -> candidates.withdrawRoute(routes, row);
-                case RELAYED_REJECTION -> candidates.addRelayedRejection(routes, row, detail);
+                case RELAYED_REJECTION -> candidates.addRelayedRejection(routes, row, detail, false);
+                case RELAYED_HOLD -> candidates.addRelayedRejection(routes, row, detail, true);
                 default -> {
                     int attributeId = attributes.addReference(detail, candidates.attributeTable);
                     int kind = routes.getKind(row);

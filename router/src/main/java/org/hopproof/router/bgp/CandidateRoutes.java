@@ -1,5 +1,6 @@
 package org.hopproof.router.bgp;
 
+import org.hopproof.core.path.NormalizedPath;
 import io.netty.util.NetUtil;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -63,6 +64,12 @@ final class CandidateRoutes {
     /** The routes that the router has not repeated since it began a route refresh. */
     private final BitSet unrefreshedIndices = new BitSet();
 
+    /** The leaks that this node holds, and the relayed rejections that another node holds. */
+    private final BitSet heldIndices = new BitSet();
+
+    /** The routes whose last result was {@link RouteVerdict#NOT_EVALUATED}. */
+    private final BitSet unevaluatedIndices = new BitSet();
+
     /** The cluster id with which the router last reflected a route to the node, or 0. */
     private int clusterId;
 
@@ -113,6 +120,17 @@ final class CandidateRoutes {
         return verdictCodes[index] == RELAYED_REJECTION;
     }
 
+    /** Returns whether a leak or a relayed rejection is only held, because its node has a stale log. */
+    boolean isHeld(int index) {
+        return heldIndices.get(index);
+    }
+
+    /** Returns whether this node has evaluated the route with a current log, and found no leak. */
+    boolean isFreshlyAccepted(int index) {
+        return (verdictCodes[index] == RouteVerdict.VALID || verdictCodes[index] == RouteVerdict.UNKNOWN)
+                && !unevaluatedIndices.get(index);
+    }
+
     /** Returns the hash of a route's AS path, or of the path that a relayed rejection is about. */
     int getPathHash(int index) {
         return isRelayedRejection(index) ? details[index] : encoder.hashPath(getAttributes(index));
@@ -140,12 +158,13 @@ final class CandidateRoutes {
         }
     }
 
-    void addRelayedRejection(DecodedRoutes routes, int row, int pathHash) {
+    void addRelayedRejection(DecodedRoutes routes, int row, int pathHash, boolean isHeld) {
         int index =
                 addRoute(routes, row, attributeTable.addReference(ReceivedAttributes.EMPTY_ENTRY, 0, HashSlots.ABSENT));
         store.unwatchRoute(index);
         setVerdictCode(index, RELAYED_REJECTION);
         details[index] = pathHash;
+        heldIndices.set(index, isHeld);
         returnedRoutes.onRelayedRejection(index);
     }
 
@@ -169,7 +188,12 @@ final class CandidateRoutes {
      * for an internal route.
      */
     int announceRoute(DecodedRoutes routes, int row, int attributeId, boolean hasPath) {
+        boolean keepsHold = hasPath && !heldIndices.isEmpty() && repeatsHeldPath(routes, row, attributeId);
         int index = addRoute(routes, row, attributeId);
+        if (keepsHold) {
+            returnedRoutes.onRouteChange(index);
+            return index;
+        }
         if (!hasPath || isRelayedRejection(index)) {
             setVerdictCode(index, NO_VERDICT);
         }
@@ -185,6 +209,23 @@ final class CandidateRoutes {
         }
         returnedRoutes.onRouteChange(index);
         return index;
+    }
+
+    /**
+     * Returns whether the announcement changes neither the path nor the session of a held leak. The leak then stays watched
+     * as it was, since a new evaluation would end its hold, and any neighbor could cause one by changing a community.
+     */
+    private boolean repeatsHeldPath(DecodedRoutes routes, int row, int attributeId) {
+        int index = store.findRoute(routes, row);
+        if (index == PrefixIndex.ABSENT || !isHeld(index) || isRelayedRejection(index)) {
+            return false;
+        }
+        NormalizedPath heldPath = new NormalizedPath();
+        NormalizedPath path = new NormalizedPath();
+        return heldPath.loadUpdate(encoder.readVerifiedRoute(getAttributes(index))) == null
+                && path.loadUpdate(encoder.readVerifiedRoute(new ReceivedAttributes(attributeTable.getEntry(attributeId)))) == null
+                && path.getRole() == heldPath.getRole()
+                && Arrays.equals(path.asns, 0, path.length, heldPath.asns, 0, heldPath.length);
     }
 
     void withdrawRoute(DecodedRoutes routes, int row) {
@@ -241,6 +282,13 @@ final class CandidateRoutes {
     }
 
     private void handleVerdict(int index, byte code, int leaker, boolean isFirst) {
+        boolean isHeld = code == RouteVerdict.HELD;
+        heldIndices.set(index, isHeld);
+        unevaluatedIndices.set(index, code == RouteVerdict.NOT_EVALUATED);
+        applyVerdict(index, isHeld ? RouteVerdict.LEAK : code, isHeld ? details[index] : leaker, isFirst);
+    }
+
+    private void applyVerdict(int index, byte code, int leaker, boolean isFirst) {
         boolean wasRejected = isRejected(index);
         if (RouteVerdict.isRejected(code)) {
             details[index] = leaker;
@@ -259,6 +307,9 @@ final class CandidateRoutes {
             rejectedCounts[verdictCodes[index]]--;
         }
         verdictCodes[index] = (byte) code;
+        if (code == NO_VERDICT) {
+            heldIndices.clear(index);
+        }
         if (RouteVerdict.isRejected(getVerdictCode(index))) {
             rejectedCounts[code]++;
         }
@@ -281,9 +332,11 @@ final class CandidateRoutes {
         returnedRoutes.resetLimit();
         for (int index = 0; index < verdictCodes.length; index++) {
             if (RouteVerdict.isRejected(getVerdictCode(index))) {
-                handleVerdict(index, getVerdictCode(index), details[index], false);
+                applyVerdict(index, getVerdictCode(index), details[index], false);
             } else if (verdictCodes[index] == RouteVerdict.NOT_EVALUATED) {
                 returnedRoutes.onVerdict(index, false);
+            } else if (isRelayedRejection(index) && isHeld(index)) {
+                returnedRoutes.onRouteChange(index);
             }
         }
     }
@@ -299,6 +352,7 @@ final class CandidateRoutes {
                         index,
                         readVerifiedRoute(index),
                         getVerdictCode(index) == RouteVerdict.LEAK,
+                        isHeld(index),
                         details[index],
                         returnedRoutes.findAction(index),
                         exemption,

@@ -54,7 +54,7 @@ final class ReturnedRoutes {
     private final BitSet secondRejectionIndices = new BitSet();
 
     private final DeferredPrefixes deferredPrefixes;
-    private final IntArrayList foreignPathHashes = new IntArrayList();
+    private final ForeignRejections foreignRejections;
     private final CandidateRoutes routes;
     private final RouterConnection connection;
     private final IntArrayFIFOQueue sendQueue = new IntArrayFIFOQueue();
@@ -62,10 +62,14 @@ final class ReturnedRoutes {
     private final Update prefix = new Update();
     private @Nullable VerdictSender sender;
     private boolean isSending;
+
+    /** Until then, only a prefix with a rejected route needs anything returned. */
+    private boolean hasSeenRelayedHold;
+
     private int probeCount;
     private byte[] flags = {};
 
-    /** The code that the router holds, below the rank of an external alternative or the path hash of an internal one. */
+    /** The code that the router holds, below the rank of an external alternative, the path hash of an internal one, or 1 for a hold. */
     private int[] returnedStates = {};
 
     /** Sets of families: those whose first table is still arriving, is complete, and has been answered in full. */
@@ -82,6 +86,7 @@ final class ReturnedRoutes {
         this.awaitedFamilies = awaitedFamilies;
         this.connection = connection;
         limit = new UnroutedPrefixLimit(routes.router.getRules().getMaxUnroutedPrefixes());
+        foreignRejections = new ForeignRejections(routes);
         deferredPrefixes = new DeferredPrefixes(connection.getContext().tableLoop(), this::onDeferralTimeout);
     }
 
@@ -99,13 +104,30 @@ final class ReturnedRoutes {
                 && ((flags[index] & UNROUTED) != 0
                         || deferredPrefixes.containsRoute(index)
                         || hasRejectedSibling(index)
+                        || mayOverrideHold(index)
                         || (sender.isStrict && hasVerdict(index)))) {
             enqueueRoute(index);
         }
         return (flags[index] & QUEUED) != 0;
     }
 
+    /** Returns whether the prefix has a held rejection of another node, or a returned route that may have overridden one. */
+    private boolean mayOverrideHold(int firstIndex) {
+        if (!hasSeenRelayedHold) {
+            return false;
+        }
+        int index = firstIndex;
+        while (!routes.isHeld(index) && returnedStates[index] == NOT_RETURNED) {
+            index = routes.prefixes.getNextIndex(index);
+            if (index == firstIndex) {
+                return false;
+            }
+        }
+        return true;
+    }
+
     void onRelayedRejection(int firstIndex) {
+        hasSeenRelayedHold |= routes.isHeld(firstIndex);
         int index = firstIndex;
         do {
             fibSuppression.onEcho(index);
@@ -151,7 +173,7 @@ final class ReturnedRoutes {
     }
 
     void onVerdict(int index, boolean wasRejected) {
-        if (sender != null && (sender.isStrict || wasRejected || routes.isRejected(index))) {
+        if (sender != null && (sender.isStrict || wasRejected || routes.isRejected(index) || mayOverrideHold(index))) {
             enqueueRoute(index);
         }
     }
@@ -276,7 +298,7 @@ final class ReturnedRoutes {
 
     private void enqueueAllRoutes() {
         for (int index = 0; sender != null && index < routes.getCapacity(); index++) {
-            if (sender.isStrict ? hasVerdict(index) : routes.isRejected(index)) {
+            if (sender.isStrict ? hasVerdict(index) : routes.isRejected(index) || routes.isHeld(index)) {
                 enqueueRoute(index);
             }
         }
@@ -393,7 +415,11 @@ final class ReturnedRoutes {
         int rejectedIndex = findRejectedSibling(firstIndex);
         boolean isEnforced = rejectedIndex != ABSENT && mayReject(prefix);
         List<Alternative> alternatives = List.of();
-        if (rejectedIndex != ABSENT) {
+        foreignRejections.loadPrefix(siblings);
+        if (rejectedIndex == ABSENT && foreignRejections.overridesHold() && !routes.router.isReportOnly()) {
+            alternatives = findAlternatives(target);
+            isEnforced = !alternatives.isEmpty();
+        } else if (rejectedIndex != ABSENT) {
             alternatives = target.isStrict ? List.of() : findAlternatives(target);
             if (target.isStrict ? !hasAcceptedSibling() : alternatives.isEmpty()) {
                 if (isEnforced
@@ -486,12 +512,10 @@ final class ReturnedRoutes {
     }
 
     private List<Alternative> findAlternatives(VerdictSender target) {
-        loadForeignRejections();
         List<Alternative> alternatives = new ArrayList<>();
         for (int position = 0; position < siblings.size(); position++) {
             int index = siblings.getInt(position);
-            if (routes.isAccepted(index)
-                    && (foreignPathHashes.isEmpty() || !foreignPathHashes.contains(routes.getPathHash(index)))) {
+            if (routes.isAccepted(index) && !foreignRejections.rejectsRoute(index)) {
                 Alternative alternative =
                         routes.encoder.createAlternative(index, routes.getAttributes(index), target.nextHops);
                 if (alternative == null) {
@@ -511,25 +535,6 @@ final class ReturnedRoutes {
             }
         }
         return Alternatives.selectRoutes(alternatives);
-    }
-
-    /**
-     * Finds the paths that only another node rejects, whose copies would outrank its rejections. A hash that matches a
-     * route rejected here is dropped, so a leak that is built to collide with a valid route does not hide it.
-     */
-    private void loadForeignRejections() {
-        foreignPathHashes.clear();
-        for (int position = 0; position < siblings.size(); position++) {
-            if (routes.isRelayedRejection(siblings.getInt(position))) {
-                foreignPathHashes.add(routes.getPathHash(siblings.getInt(position)));
-            }
-        }
-        for (int position = 0; position < siblings.size() && !foreignPathHashes.isEmpty(); position++) {
-            if (routes.isRejected(siblings.getInt(position))) {
-                int pathHash = routes.getPathHash(siblings.getInt(position));
-                foreignPathHashes.removeIf((int foreignHash) -> foreignHash == pathHash);
-            }
-        }
     }
 
     /** The alternatives go first, so that the router does not select a rejection in between. */
@@ -586,9 +591,13 @@ final class ReturnedRoutes {
     }
 
     private void sendRejection(int index, VerdictSender target) {
-        if (returnedStates[index] != routes.getVerdictCode(index)) {
+        if (returnedStates[index] != encodeRejectionState(index)) {
             writeRejection(index, Family.ofIpVersion(prefix.ipVersion), 0, target);
         }
+    }
+
+    private int encodeRejectionState(int index) {
+        return (routes.isHeld(index) ? 1 << Byte.SIZE : 0) | routes.getVerdictCode(index);
     }
 
     /** A rejection is short enough for any message. */
@@ -599,7 +608,7 @@ final class ReturnedRoutes {
                 encodeRejection(index, target.nextHops.getRejectionNextHop(family, received), localPreference);
         target.writeAnnouncement(
                 prefix, routes.prefixes.getPathId(index), code, rejection.entry, rejection.getLength());
-        returnedStates[index] = code;
+        returnedStates[index] = encodeRejectionState(index);
         byte[] secondNextHop = target.mayBeFrr ? target.nextHops.findSecondRejectionNextHop(family, received) : null;
         if (secondNextHop == null) {
             withdrawSecondRejection(index, target);
@@ -612,7 +621,7 @@ final class ReturnedRoutes {
 
     private ReceivedAttributes encodeRejection(int index, byte[] nextHop, int localPreference) {
         return routes.encoder.encodeRejection(
-                routes.getAttributes(index), nextHop, routes.getPathHash(index), localPreference);
+                routes.getAttributes(index), nextHop, routes.getPathHash(index), localPreference, routes.isHeld(index));
     }
 
     private int getSecondPathId(int index) {

@@ -56,6 +56,9 @@ public final class RouterCommunities {
     /** The same for a route that the router learned over iBGP. */
     public static final byte INTERNAL_ALTERNATIVE = 6;
 
+    /** Beside the code of a leak: the node has a stale log, and only holds the rejection. */
+    static final byte HELD_REJECTION = 7;
+
     /** Returned by {@link #findValue} for a community that is absent or has several values. */
     static final long NO_VALUE = -1;
 
@@ -143,10 +146,14 @@ public final class RouterCommunities {
     }
 
     static boolean hasProperty(Update route, int asn, int property) {
+        return hasCommunity(route, asn, PROPERTY_FUNCTION, property);
+    }
+
+    static boolean hasCommunity(Update route, int asn, int function, int value) {
         for (int offset = 0; offset < 3 * route.communityCount; offset += 3) {
             if (route.communities[offset] == asn
-                    && route.communities[offset + 1] == PROPERTY_FUNCTION
-                    && route.communities[offset + 2] == property) {
+                    && route.communities[offset + 1] == function
+                    && route.communities[offset + 2] == value) {
                 return true;
             }
         }

@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param index the route's position in the router's listing, which it keeps until it is withdrawn
  * @param cause {@code leak}, {@code as_set} or, for any other malformed path, {@code malformed_path}
+ * @param leakHeld whether the leak is no longer proven, and the node holds its rejection while the log is stale
  * @param leaker null unless exactly one network leaked the route
  * @param exemption the id of the exemption that covers the route
  * @param isUnrouted whether the prefix has only rejected routes
@@ -27,6 +28,7 @@ public record RejectedRoute(
         List<Long> asPath,
         long neighbor,
         String cause,
+        boolean leakHeld,
         @Nullable Long leaker,
         Action action,
         @Nullable String exemption,
@@ -50,6 +52,7 @@ public record RejectedRoute(
             int index,
             Update route,
             boolean isLeak,
+            boolean isHeld,
             int leaker,
             Action action,
             @Nullable Exemption exemption,
@@ -63,6 +66,7 @@ public record RejectedRoute(
                         .toList(),
                 Asn.toLong(Exemption.getNeighbor(route)),
                 isLeak ? "leak" : route.hasAsSet ? "as_set" : "malformed_path",
+                isHeld,
                 leaker == 0 ? null : Asn.toLong(leaker),
                 action,
                 exemption == null ? null : exemption.id(),

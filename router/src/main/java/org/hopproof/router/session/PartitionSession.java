@@ -227,6 +227,12 @@ final class PartitionSession {
             onVerdict(routeId, result);
         }
 
+        /** A router acts only on rejections, and those are held. */
+        @Override
+        public boolean acceptsStaleMark() {
+            return true;
+        }
+
         @Override
         public void onSessionAbort(String cause) {
             connection.executeInSession(() -> {

@@ -23,10 +23,13 @@ public final class RouteVerdict {
     /** The node lacked a current log or the capacity to evaluate the path. A router never receives this code. */
     public static final byte NOT_EVALUATED = 16;
 
+    /** The result has {@link Result#leakHeld}. A router receives it as {@link #LEAK}, with a further community. */
+    public static final byte HELD = 17;
+
     private RouteVerdict() {}
 
     public static byte encodeResult(Result result) {
-        if (result.leakProven) {
+        if (result.leakProven || result.leakHeld) {
             return LEAK;
         }
         if (result.verdict == Verdict.VALID) {
@@ -35,8 +38,11 @@ public final class RouteVerdict {
         return result.reason == Reason.MALFORMED_PATH ? MALFORMED : UNKNOWN;
     }
 
-    /** As {@link #encodeResult}, but separates {@link #NOT_EVALUATED} from {@link #UNKNOWN}. */
+    /** As {@link #encodeResult}, but separates {@link #NOT_EVALUATED} from {@link #UNKNOWN}, and {@link #HELD} from {@link #LEAK}. */
     static byte encodeForStore(Result result) {
+        if (result.leakHeld) {
+            return HELD;
+        }
         byte code = encodeResult(result);
         return code == UNKNOWN && (result.reason == Reason.STALE_LOG || result.reason == Reason.OVERLOADED)
                 ? NOT_EVALUATED
