@@ -69,6 +69,11 @@ public final class TargetOptions {
         return loadProfiles(requireAsn()).get(0);
     }
 
+    /** Returns the profiles of all given hosts of the selected network. */
+    public List<ClientProfile> loadAllProfiles() throws IOException {
+        return loadProfiles(requireAsn());
+    }
+
     public int requireAsn() throws IOException {
         int asn = findAsn();
         if (asn == 0) {

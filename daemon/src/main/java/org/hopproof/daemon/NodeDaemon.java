@@ -109,7 +109,7 @@ public final class NodeDaemon implements Closeable {
                         sharedSettings));
         routerServer = new RouterServer(host, LoggerFactory.getLogger(RouterListener.class));
         resources.push(routerServer);
-        LeakTracker leaks = LeakTracker.start(config.leaks, host, settings.dataDirectory());
+        LeakTracker leaks = LeakTracker.start(config.leaks, host, settings.dataDirectory(), routerServer::getStatuses);
         resources.push(leaks);
         NodeServices services =
                 new NodeServices(leaks, startAspaSource(config), routerServer::getStatuses, enforcement);

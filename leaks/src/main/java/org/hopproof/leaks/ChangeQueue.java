@@ -27,7 +27,10 @@ final class ChangeQueue {
     private enum Type {
         LEAK,
         OMITTED_LEAK,
+        LEAK_HOLD,
+        LEAK_LAPSE,
         LEAK_END,
+        STALE_MARK,
         SESSION_END,
         MALFORMED
     }
@@ -74,6 +77,26 @@ final class ChangeQueue {
             @Override
             public void onLeakEnd(long sessionId, long routeId) {
                 appendChange(Type.LEAK_END, asn, sessionId, routeId);
+            }
+
+            @Override
+            public void onLeakHold(long sessionId, long routeId) {
+                appendChange(Type.LEAK_HOLD, asn, sessionId, routeId);
+            }
+
+            @Override
+            public void onStaleMark(long sessionId, boolean isSet) {
+                appendChange(Type.STALE_MARK, asn, sessionId, isSet ? 1 : 0);
+            }
+
+            @Override
+            public void onLeakLapse(long sessionId, long routeId) {
+                appendChange(Type.LEAK_LAPSE, asn, sessionId, routeId);
+            }
+
+            @Override
+            public void onLapseEnd(long sessionId, long routeId) {
+                onLeakEnd(sessionId, routeId);
             }
 
             @Override
@@ -128,7 +151,7 @@ final class ChangeQueue {
     LeakIndex applyChange(long nowMillis) {
         if (!endingRouteIds.isEmpty()) {
             LeakIndex index = indexesByAsn.apply(endingAsn);
-            index.removeLeak(endingSessionId, endingRouteIds.popLong(), nowMillis);
+            index.removeLeak(endingSessionId, endingRouteIds.popLong(), LeakIndex.EndCause.SESSION_END, nowMillis);
             if (endingRouteIds.isEmpty()) {
                 endingRouteIds.trim();
             }
@@ -149,8 +172,12 @@ final class ChangeQueue {
         LeakIndex index = indexesByAsn.apply(asn);
         switch (type) {
             case OMITTED_LEAK -> index.addOmittedLeak(sessionId, routeId);
-            case LEAK_END -> index.removeLeak(sessionId, routeId, nowMillis);
+            case LEAK_END -> index.removeLeak(sessionId, routeId, LeakIndex.EndCause.OBSERVED, nowMillis);
+            case LEAK_LAPSE -> index.removeLeak(sessionId, routeId, LeakIndex.EndCause.LAPSE, nowMillis);
+            case LEAK_HOLD -> index.holdLeak(sessionId, routeId, nowMillis);
+            case STALE_MARK -> index.setStaleMark(sessionId, routeId != 0);
             case SESSION_END -> {
+                index.setStaleMark(sessionId, false);
                 endingAsn = asn;
                 endingSessionId = sessionId;
                 endingRouteIds = index.listRouteIds(sessionId);

@@ -1,5 +1,7 @@
 package org.hopproof.leaks;
 
+import org.hopproof.core.verdict.Reason;
+import org.hopproof.core.verdict.Verdict;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
@@ -65,6 +67,19 @@ record DecodedPath(Update route, Result result) {
 
     void writeResultFields(JsonGenerator generator) throws IOException {
         ResultJson.writeFields(generator, result);
+        ResultJson.writeExplanationFields(generator, result, route.role);
+    }
+
+    /** Writes the result of a held leak, with the hops and the leaker of its last proof. It changes {@link #result}. */
+    void writeHeldResultFields(JsonGenerator generator) throws IOException {
+        Result held = result.copy();
+        held.verdict = Verdict.UNKNOWN;
+        held.rampCheck = Verdict.UNKNOWN;
+        held.reason = Reason.STALE_LOG;
+        held.leakProven = false;
+        held.leakHeld = true;
+        ResultJson.writeFields(generator, held);
+        result.detail = ResultText.describeCause(held, route.role) + ": " + describeLeak();
         ResultJson.writeExplanationFields(generator, result, route.role);
     }
 }

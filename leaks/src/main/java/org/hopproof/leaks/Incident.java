@@ -1,5 +1,7 @@
 package org.hopproof.leaks;
 
+import java.util.List;
+import java.util.Objects;
 import it.unimi.dsi.fastutil.ints.IntLinkedOpenCustomHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.time.Instant;
@@ -11,8 +13,8 @@ import org.hopproof.formats.text.JsonValues;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The routes that one network's routers received through one leaking link. It is open while it has a route, can resume
- * during the hold-down after its last one, and is then closed. Confined to the tracker's thread, except for
+ * The routes that one network's routers received through one leaking link. It is open while one of its {@link
+ * #clients} may have such a route, can resume during the hold-down after that, and is then closed. Confined to the tracker's thread, except for
  * {@link #findRoute} under {@link IncidentTable#routeLock}.
  */
 final class Incident {
@@ -28,9 +30,15 @@ final class Incident {
 
     final long id;
     final Link link;
+    final IncidentClients clients = new IncidentClients();
+
+    /** The routes with a proven or held leak. */
     final SortedRoutes routes;
 
-    /** The monotonic time at which the hold-down ends; meaningful while there is no route. */
+    /** The state that the webhook was last given. */
+    IncidentState notifiedState = IncidentState.LEAKING;
+
+    /** The monotonic time at which the hold-down ends; meaningful while no route is listed. */
     long closeNanos;
 
     boolean isClosed;
@@ -44,6 +52,8 @@ final class Incident {
 
     private Prefix examplePrefix;
     private @Nullable Instant end;
+    private boolean isExampleOutdated;
+    private int heldRouteCount;
     private int prefixCount;
     private int peakPrefixCount;
 
@@ -56,14 +66,20 @@ final class Incident {
         examplePrefix = prefix;
     }
 
-    /** Restores a stored incident. One that was open ends at {@code nowMillis}, unless its routes return. */
-    Incident(IncidentStore.Entry entry, RouteRecords records, long nowMillis) {
+    /** Restores a stored incident. One that was open has lost all its clients. */
+    Incident(IncidentStore.Entry entry, RouteRecords records, long nowNanos) {
         routes = new SortedRoutes(records);
         IncidentReport report = entry.report();
         id = report.id();
         link = new Link((int) report.verifier(), (int) report.leaker(), (int) report.receiver());
         start = Instant.parse(report.start());
-        end = report.end() == null ? Instant.ofEpochMilli(nowMillis) : Instant.parse(report.end());
+        end = report.end() == null ? null : Instant.parse(report.end());
+        if (end == null) {
+            Objects.requireNonNullElse(entry.clients(), List.of(ClientMonitor.ALL_ROUTERS))
+                    .forEach(clientKey -> clients.addLostClient(clientKey, nowNanos));
+        }
+        clients.hasTimedOut = end != null && report.state() == IncidentState.UNKNOWN;
+        notifiedState = Objects.requireNonNullElse(entry.notifiedState(), IncidentState.LEAKING);
         peakPrefixCount = report.peakPrefixCount();
         report.neighbors().forEach(neighbor -> neighbors.add(neighbor.intValue()));
         example = report::example;
@@ -94,7 +110,28 @@ final class Incident {
     }
 
     boolean isOpen() {
+        return end == null;
+    }
+
+    boolean hasRoutes() {
         return routes.getSize() > 0;
+    }
+
+    IncidentState getState() {
+        if (hasRoutes()) {
+            return heldRouteCount == routes.getSize() ? IncidentState.HELD : IncidentState.LEAKING;
+        }
+        return isOpen() || clients.hasTimedOut ? IncidentState.UNKNOWN : IncidentState.ENDED;
+    }
+
+    /** Opens or ends the incident after a change of its {@link #clients}. */
+    void updateEnd(long nowMillis) {
+        end = !clients.isEmpty() ? null : end != null ? end : Instant.ofEpochMilli(nowMillis);
+    }
+
+    void holdRoute(int index) {
+        routes.records.setHeld(index);
+        heldRouteCount++;
     }
 
     void addRoute(LeakedRoute route, int index) {
@@ -105,16 +142,15 @@ final class Incident {
         if (neighbors.size() < MAX_NEIGHBOR_COUNT) {
             neighbors.add(route.path().getNeighbor());
         }
-        end = null;
+        isExampleOutdated = true;
     }
 
-    void removeRoute(LeakedRoute route, long nowMillis) {
+    void removeRoute(LeakedRoute route) {
         routes.removeRoute(route.key());
+        heldRouteCount -= route.isHeld() ? 1 : 0;
+        isExampleOutdated = true;
         if (!hasPrefix(route.key().prefix())) {
             prefixCount--;
-        }
-        if (!isOpen()) {
-            end = Instant.ofEpochMilli(nowMillis);
         }
     }
 
@@ -134,9 +170,9 @@ final class Incident {
         return index >= 0 && records.getKey(index).prefix().equals(prefix) ? records.getKey(index) : null;
     }
 
-    /** An ended incident keeps only its example route. */
+    /** An incident without a listed route keeps only its example. */
     boolean hasRouteWithin(Prefix prefix) {
-        return isOpen() ? routes.testFirstPrefix(prefix, prefix::contains) : prefix.contains(examplePrefix);
+        return hasRoutes() ? routes.testFirstPrefix(prefix, prefix::contains) : prefix.contains(examplePrefix);
     }
 
     /** Returns true for every ASN once the set of neighbors is full. */
@@ -144,12 +180,27 @@ final class Incident {
         return neighbors.size() == MAX_NEIGHBOR_COUNT || neighbors.contains(asn);
     }
 
-    /** The example of an open incident is one of its present routes. */
+    /** Returns the first of the listed routes that show the leaker best. */
+    private LeakedRoute selectExampleRoute() {
+        RouteRecords records = routes.records;
+        int[] bestIndex = {-1};
+        routes.findRoute(RouteKey.FIRST, index -> {
+            LeakedPath.Attribution attribution = records.getPath(index).getAttribution();
+            if (bestIndex[0] < 0 || attribution.compareTo(records.getPath(bestIndex[0]).getAttribution()) < 0) {
+                bestIndex[0] = index;
+            }
+            return attribution == LeakedPath.Attribution.CERTAIN;
+        });
+        return records.getRoute(bestIndex[0]);
+    }
+
+    /** The example of an incident with listed routes is one of them. */
     IncidentReport createReport() {
-        if (isOpen()) {
-            LeakedRoute first = routes.getFirstRoute();
-            examplePrefix = first.key().prefix();
-            example = () -> createExample(first.path(), first.key().prefix());
+        if (hasRoutes() && isExampleOutdated) {
+            LeakedRoute best = selectExampleRoute();
+            examplePrefix = best.key().prefix();
+            example = () -> createExample(best.path(), best.key().prefix());
+            isExampleOutdated = false;
         }
         return new IncidentReport(
                 id,
@@ -158,6 +209,8 @@ final class Incident {
                 Asn.toLong(link.receiver()),
                 start.toString(),
                 end == null ? null : end.toString(),
+                getState(),
+                heldRouteCount > 0,
                 prefixCount,
                 peakPrefixCount,
                 routes.getSize(),
@@ -166,6 +219,6 @@ final class Incident {
     }
 
     IncidentStore.Entry createEntry() {
-        return new IncidentStore.Entry(createReport(), isClosed, isStartNotificationDue, isEndNotificationDue);
+        return new IncidentStore.Entry(createReport(), isClosed, isStartNotificationDue, isEndNotificationDue, notifiedState, clients.listKeys());
     }
 }

@@ -11,7 +11,9 @@ import org.jspecify.annotations.Nullable;
  *
  * @param verifier the network whose routers received the routes
  * @param leaker the sender of the leaking link; 0, like {@code receiver}, for the leaks past the limit of incidents
- * @param end null while a route leaks
+ * @param end null until the incident has ended, or the node has stopped waiting for a client in the state {@code unknown}
+ * @param state null only in a stored incident that lacks it
+ * @param leakHeld whether one of the routes is only held
  * @param prefixCount the distinct prefixes that leak now
  * @param neighbors the verifier's neighbors that have sent a route of the incident
  */
@@ -22,6 +24,8 @@ public record IncidentReport(
         long receiver,
         String start,
         @Nullable String end,
+        @Nullable IncidentState state,
+        boolean leakHeld,
         int prefixCount,
         int peakPrefixCount,
         int routeCount,

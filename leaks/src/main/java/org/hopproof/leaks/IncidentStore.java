@@ -18,8 +18,14 @@ final class IncidentStore implements Closeable {
 
     private static final int FORMAT_VERSION = 1;
 
+    /** The last two fields are optional. {@code clients} are the keys of those that may have the incident's routes. */
     record Entry(
-            IncidentReport report, boolean isClosed, boolean isStartNotificationDue, boolean isEndNotificationDue) {}
+            IncidentReport report,
+            boolean isClosed,
+            boolean isStartNotificationDue,
+            boolean isEndNotificationDue,
+            @Nullable IncidentState notifiedState,
+            @Nullable List<String> clients) {}
 
     private final Path file;
     private final Database database;

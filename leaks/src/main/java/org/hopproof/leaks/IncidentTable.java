@@ -1,5 +1,8 @@
 package org.hopproof.leaks;
 
+import java.util.Collection;
+import java.time.Instant;
+import org.hopproof.leaks.Notification.Event;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -30,8 +33,8 @@ final class IncidentTable {
 
     static final int MAX_CLOSED_COUNT = 10_000;
 
-    /** After a restart, routers first have to reconnect and send their tables. */
-    private static final int RESTART_HOLD_DOWN_FACTOR = 5;
+    /** A router that has reconnected has this many hold-downs to send its table. */
+    private static final int TABLE_HOLD_DOWN_FACTOR = 5;
 
     /** The incidents that changed, and those that left the history, since the tracker last saved. */
     final Set<Incident> changedIncidents = new LinkedHashSet<>();
@@ -71,20 +74,16 @@ final class IncidentTable {
      */
     void restoreIncidents(List<IncidentStore.Entry> entries) {
         List<Incident> restored = entries.stream()
-                .map(entry -> new Incident(entry, records, clock.getWallMillis()))
+                .map(entry -> new Incident(entry, records, clock.getMonotonicNanos()))
                 .toList();
-        for (int index = 0; index < restored.size(); index++) {
-            Incident incident = restored.get(index);
-            incident.closeNanos = clock.getMonotonicNanos() + RESTART_HOLD_DOWN_FACTOR * holdDownNanos;
+        for (Incident incident : restored) {
+            incident.closeNanos = clock.getMonotonicNanos() + TABLE_HOLD_DOWN_FACTOR * holdDownNanos;
             addIncident(incident);
-            if (entries.get(index).report().end() == null) {
-                changedIncidents.add(incident);
-            }
             if (incident.isStartNotificationDue) {
-                newNotifications.add(new Notification(incident, true));
+                newNotifications.add(new Notification(incident, Event.INCIDENT_STARTED));
             }
             if (incident.isEndNotificationDue) {
-                newNotifications.add(new Notification(incident, false));
+                newNotifications.add(new Notification(incident, Event.INCIDENT_ENDED));
             }
         }
         // The sort is stable, so equal times stay in order of id.
@@ -135,7 +134,7 @@ final class IncidentTable {
             incident.isStartNotificationDue = hasWebhook;
             addIncident(incident);
             startedIncidents.add(incident);
-            newNotifications.add(new Notification(incident, true));
+            newNotifications.add(new Notification(incident, Event.INCIDENT_STARTED));
         }
         return incident;
     }
@@ -151,8 +150,55 @@ final class IncidentTable {
         return lastId;
     }
 
-    void startHoldDown(Incident incident) {
-        incident.closeNanos = clock.getMonotonicNanos() + holdDownNanos;
+    Collection<Incident> getUnclosedIncidents() {
+        return unclosedIncidents.values();
+    }
+
+    /** Follows each change of the routes or the clients of {@code incident}. */
+    void updateIncident(Incident incident, long nowMillis) {
+        changedIncidents.add(incident);
+        incident.updateEnd(nowMillis);
+        if (!incident.hasRoutes()) {
+            incident.closeNanos = clock.getMonotonicNanos() + holdDownNanos;
+        }
+    }
+
+    void addLostClient(Incident incident, String clientKey) {
+        incident.clients.addLostClient(clientKey, clock.getMonotonicNanos());
+    }
+
+    /** Returns the incidents that no longer wait for one of their lost clients. That wait has replaced the hold-down. */
+    List<Incident> resolveLostClients(ClientMonitor monitor) {
+        long nowNanos = clock.getMonotonicNanos();
+        Map<Map.Entry<Integer, String>, ClientMonitor.Visibility> visibilities = new HashMap<>();
+        List<Incident> resolved = new ArrayList<>();
+        for (Incident incident : unclosedIncidents.values()) {
+            int asn = incident.link.verifier();
+            if (incident.clients.resolveLostClients(
+                    key -> visibilities.computeIfAbsent(Map.entry(asn, key), unused -> monitor.getVisibility(asn, key)),
+                    nowNanos,
+                    TABLE_HOLD_DOWN_FACTOR * holdDownNanos)) {
+                changedIncidents.add(incident);
+                incident.updateEnd(clock.getWallMillis());
+                resolved.add(incident);
+            }
+        }
+        return resolved;
+    }
+
+    /** Notifies the new states. Like an end, the state {@code unknown} waits for the hold-down. */
+    void notifyStateChanges() {
+        long nowNanos = clock.getMonotonicNanos();
+        for (Incident incident : unclosedIncidents.values()) {
+            IncidentState state = incident.getState();
+            if (state != incident.notifiedState
+                    && state != IncidentState.ENDED
+                    && (incident.hasRoutes() || nowNanos - incident.closeNanos >= 0)) {
+                incident.notifiedState = state;
+                changedIncidents.add(incident);
+                newNotifications.add(new Notification(incident, Event.INCIDENT_UPDATED, Instant.ofEpochMilli(clock.getWallMillis())));
+            }
+        }
     }
 
     /** Closes the incidents whose hold-down has ended, and evicts the oldest closed ones past the limit. */
@@ -171,8 +217,10 @@ final class IncidentTable {
         }
         for (Incident incident : expired) {
             incident.isClosed = true;
-            incident.isEndNotificationDue = hasWebhook;
-            newNotifications.add(new Notification(incident, false));
+            if (incident.getState() == IncidentState.ENDED) {
+                incident.isEndNotificationDue = hasWebhook;
+                newNotifications.add(new Notification(incident, Event.INCIDENT_ENDED));
+            }
             closedIncidents.add(incident);
             changedIncidents.add(incident);
         }

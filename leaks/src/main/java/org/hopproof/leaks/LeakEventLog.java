@@ -22,6 +22,10 @@ public final class LeakEventLog {
 
     enum Type {
         LEAK,
+        LEAK_HELD,
+
+        /** The route is no longer listed, but no answer has refuted its leak, or its session has ended. */
+        LEAK_UNKNOWN,
         LEAK_END,
         MALFORMED
     }
@@ -88,10 +92,14 @@ public final class LeakEventLog {
                         "missed_count", Math.min(availableSequence - 1, lastSequence) + 1 - nextSequence);
                 nextSequence = availableSequence;
             } else {
-                generator.writeStringField("type", Labels.format(event.type()));
+                boolean isUnknown = event.type() == Type.LEAK_UNKNOWN;
+                generator.writeStringField("type", Labels.format(isUnknown ? Type.LEAK_END : event.type()));
                 generator.writeNumberField("sequence", nextSequence++);
                 generator.writeStringField(
                         "time", Instant.ofEpochMilli(event.wallMillis()).toString());
+                if (isUnknown) {
+                    generator.writeBooleanField("may_still_leak", true);
+                }
                 event.route().writeFields(generator, verifier);
                 position++;
             }

@@ -1,5 +1,7 @@
 package org.hopproof.leaks;
 
+import java.util.Set;
+import java.util.HashSet;
 import it.unimi.dsi.fastutil.Hash;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
@@ -35,6 +37,14 @@ final class LeakIndex {
         }
     };
 
+    /** Why a route is no longer listed. */
+    enum EndCause {
+        /** It was withdrawn or replaced, or its leak refuted. */
+        OBSERVED,
+        LAPSE,
+        SESSION_END
+    }
+
     /** The leaking routes of one session. */
     private static final class Session {
         /** The indices of their {@link RouteRecords}, by route id. */
@@ -45,6 +55,14 @@ final class LeakIndex {
 
         /** The indexed leaks whose newest report was omitted from the queue. They stay listed with the report before. */
         final LongOpenHashSet outdatedRouteIds = new LongOpenHashSet(0);
+
+        /** The incidents of the routes whose leak has lapsed, by route id. The verifier counts their memory. */
+        final Long2ObjectOpenHashMap<Incident> lapsedIncidents = new Long2ObjectOpenHashMap<>(0);
+
+        /** From {@link ClientMonitor#getClientKey}; empty until a route is indexed. */
+        String clientKey = "";
+
+        int heldCount;
 
         Session() {
             routes.defaultReturnValue(ABSENT);
@@ -58,9 +76,10 @@ final class LeakIndex {
     private final BooleanSupplier hasCapacity;
     private final Long2ObjectOpenHashMap<Session> sessions = new Long2ObjectOpenHashMap<>(0);
     private final Map<byte[], LeakedPath> paths = new Object2ObjectOpenCustomHashMap<>(0, PATH_STRATEGY);
+    private final Set<Incident> openIncidents = new HashSet<>(0);
+    private final LongOpenHashSet markedSessionIds = new LongOpenHashSet(0);
     private long routeCount;
     private long unindexedRouteCount;
-    private int openIncidentCount;
     private volatile LeakCounts counts = LeakCounts.NONE;
 
     /**
@@ -88,6 +107,9 @@ final class LeakIndex {
             addOmittedLeak(key.sessionId(), key.routeId());
             return;
         }
+        if (session.clientKey.isEmpty()) {
+            session.clientKey = ClientMonitor.getClientKey(clientName);
+        }
         LeakedPath path = paths.get(encodedPath);
         if (path == null) {
             path = new LeakedPath(encodedPath);
@@ -99,33 +121,34 @@ final class LeakIndex {
         boolean isSameLeak = previous != null
                 && previous.incidentId() == incident.id
                 && previous.key().equals(key);
-        removeRoute(session, key.routeId(), nowMillis, !isSameLeak);
+        removeRoute(session, key.routeId(), isSameLeak ? null : LeakEventLog.Type.LEAK_END, nowMillis);
         long sinceMillis = isSameLeak ? Objects.requireNonNull(previous).sinceMillis() : nowMillis;
-        LeakedRoute route = new LeakedRoute(key, path, incident.id, clientName, sinceMillis);
+        LeakedRoute route = new LeakedRoute(key, path, incident.id, clientName, sinceMillis, false);
         int index = incidents.records.addRoute(route);
         session.routes.put(key.routeId(), index);
         routeCount++;
-        openIncidentCount += incident.isOpen() ? 0 : 1;
         incident.addRoute(route, index);
-        incidents.changedIncidents.add(incident);
-        if (!isSameLeak) {
+        incident.clients.addRoute(session.clientKey);
+        updateIncident(incident, nowMillis);
+        if (!isSameLeak || Objects.requireNonNull(previous).isHeld()) {
             events.addEvent(verifier, nowMillis, LeakEventLog.Type.LEAK, route);
         }
     }
 
     void reportMalformedRoute(RouteKey key, byte[] encodedPath, String clientName, long nowMillis) {
         LeakedRoute route =
-                new LeakedRoute(key, new LeakedPath(encodedPath), LeakedRoute.NO_INCIDENT, clientName, nowMillis);
+                new LeakedRoute(key, new LeakedPath(encodedPath), LeakedRoute.NO_INCIDENT, clientName, nowMillis, false);
         events.addEvent(verifier, nowMillis, LeakEventLog.Type.MALFORMED, route);
     }
 
-    /** Returns a copy of the ids of a session's leaks. */
+    /** Returns a copy of the ids of a session's leaks, lapsed ones included. */
     LongArrayList listRouteIds(long sessionId) {
         LongArrayList routeIds = new LongArrayList();
         Session session = sessions.get(sessionId);
         if (session != null) {
             routeIds.addAll(session.routes.keySet());
             routeIds.addAll(session.unindexedRouteIds);
+            routeIds.addAll(session.lapsedIncidents.keySet());
         }
         return routeIds;
     }
@@ -162,46 +185,114 @@ final class LeakIndex {
         }
     }
 
-    void removeLeak(long sessionId, long routeId, long nowMillis) {
+    void holdLeak(long sessionId, long routeId, long nowMillis) {
         Session session = sessions.get(sessionId);
-        if (session != null) {
-            removeRoute(session, routeId, nowMillis, true);
-            if (session.routes.isEmpty() && session.unindexedRouteIds.isEmpty()) {
-                sessions.remove(sessionId);
-            }
+        int index = session == null ? ABSENT : session.routes.get(routeId);
+        if (session == null || index == ABSENT || incidents.records.getRoute(index).isHeld()) {
+            return;
+        }
+        LeakedRoute route = incidents.records.getRoute(index).asHeld();
+        getIncident(route).holdRoute(index);
+        session.heldCount++;
+        incidents.updateIncident(getIncident(route), nowMillis);
+        events.addEvent(verifier, nowMillis, LeakEventLog.Type.LEAK_HELD, route);
+    }
+
+    void setStaleMark(long sessionId, boolean isSet) {
+        if (isSet) {
+            markedSessionIds.add(sessionId);
+        } else {
+            markedSessionIds.remove(sessionId);
         }
     }
 
-    private void removeRoute(Session session, long routeId, long nowMillis, boolean isEnd) {
-        unindexedRouteCount -= session.unindexedRouteIds.remove(routeId) ? 1 : 0;
-        session.outdatedRouteIds.remove(routeId);
-        int index = session.routes.remove(routeId);
-        if (index == ABSENT) {
+    boolean isSessionMarkedStale(long sessionId) {
+        return markedSessionIds.contains(sessionId);
+    }
+
+    /** Removes a route that is listed, unindexed or lapsed. */
+    void removeLeak(long sessionId, long routeId, EndCause cause, long nowMillis) {
+        Session session = sessions.get(sessionId);
+        if (session == null) {
             return;
         }
-        LeakedRoute route = incidents.records.getRoute(index);
-        routeCount--;
-        usedBytes.addAndGet(-RouteRecords.BYTES_PER_ROUTE);
-        if (--route.path().routeCount == 0) {
-            paths.remove(route.path().getEncoded());
-            usedBytes.addAndGet(-route.path().estimateBytes());
+        int index = session.routes.get(routeId);
+        Incident incident = index == ABSENT
+                ? session.lapsedIncidents.get(routeId)
+                : getIncident(incidents.records.getRoute(index));
+        removeRoute(
+                session,
+                routeId,
+                cause == EndCause.OBSERVED ? LeakEventLog.Type.LEAK_END : LeakEventLog.Type.LEAK_UNKNOWN,
+                nowMillis);
+        if (incident != null && cause != EndCause.OBSERVED) {
+            if (cause == EndCause.LAPSE) {
+                session.lapsedIncidents.put(routeId, incident);
+                incident.clients.addRoute(session.clientKey);
+            } else {
+                incidents.addLostClient(incident, session.clientKey);
+            }
+            updateIncident(incident, nowMillis);
         }
-        Incident incident =
-                Objects.requireNonNull(incidents.getIncidents(verifier).get(route.incidentId()));
-        incident.removeRoute(route, nowMillis);
-        incidents.records.removeRoute(index);
-        incidents.changedIncidents.add(incident);
-        if (!incident.isOpen()) {
-            openIncidentCount--;
-            incidents.startHoldDown(incident);
+        if (session.routes.isEmpty() && session.unindexedRouteIds.isEmpty() && session.lapsedIncidents.isEmpty()) {
+            sessions.remove(sessionId);
         }
-        if (isEnd) {
-            events.addEvent(verifier, nowMillis, LeakEventLog.Type.LEAK_END, route);
+    }
+
+    private void removeRoute(Session session, long routeId, LeakEventLog.@Nullable Type eventType, long nowMillis) {
+        unindexedRouteCount -= session.unindexedRouteIds.remove(routeId) ? 1 : 0;
+        session.outdatedRouteIds.remove(routeId);
+        Incident incident = session.lapsedIncidents.remove(routeId);
+        int index = session.routes.remove(routeId);
+        if (index != ABSENT) {
+            LeakedRoute route = incidents.records.getRoute(index);
+            routeCount--;
+            session.heldCount -= route.isHeld() ? 1 : 0;
+            usedBytes.addAndGet(-RouteRecords.BYTES_PER_ROUTE);
+            if (--route.path().routeCount == 0) {
+                paths.remove(route.path().getEncoded());
+                usedBytes.addAndGet(-route.path().estimateBytes());
+            }
+            incident = getIncident(route);
+            incident.removeRoute(route);
+            incidents.records.removeRoute(index);
+            if (eventType != null) {
+                events.addEvent(verifier, nowMillis, eventType, route);
+            }
+        }
+        if (incident != null) {
+            incident.clients.removeRoute(session.clientKey);
+            updateIncident(incident, nowMillis);
+        }
+    }
+
+    private Incident getIncident(LeakedRoute route) {
+        return Objects.requireNonNull(incidents.getIncidents(verifier).get(route.incidentId()));
+    }
+
+    private void updateIncident(Incident incident, long nowMillis) {
+        incidents.updateIncident(incident, nowMillis);
+        countIncident(incident);
+    }
+
+    /** Follows each change of whether {@code incident} is open. */
+    void countIncident(Incident incident) {
+        if (incident.isOpen()) {
+            openIncidents.add(incident);
+        } else {
+            openIncidents.remove(incident);
         }
     }
 
     void publishCounts() {
-        counts = new LeakCounts(routeCount + unindexedRouteCount, unindexedRouteCount, openIncidentCount);
+        long heldCount = 0;
+        for (Long2ObjectMap.Entry<Session> entry : sessions.long2ObjectEntrySet()) {
+            Session session = entry.getValue();
+            heldCount += isSessionMarkedStale(entry.getLongKey()) ? session.routes.size() : session.heldCount;
+        }
+        int unknownCount = (int) openIncidents.stream().filter(incident -> !incident.hasRoutes()).count();
+        counts = new LeakCounts(
+                routeCount + unindexedRouteCount, heldCount, unindexedRouteCount, openIncidents.size(), unknownCount);
     }
 
     /** Returns the counts as of the last {@link #publishCounts}. */

@@ -6,7 +6,7 @@ import org.jspecify.annotations.Nullable;
  * Selects one page of incidents or of leaking routes. An ASN or an id of 0 matches all.
  *
  * @param prefix matches the routes of this prefix and of more specific ones, and the incidents with one, now or as their example
- * @param isOpen matches the incidents that have a route now, or those that have none
+ * @param isOpen matches the incidents that have not ended, or the others
  * @param cursor the {@code nextCursor} of the page before
  */
 public record LeakQuery(

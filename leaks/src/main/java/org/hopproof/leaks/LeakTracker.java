@@ -1,5 +1,7 @@
 package org.hopproof.leaks;
 
+import java.util.function.Supplier;
+import org.hopproof.router.session.RouterStatus;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -77,6 +79,7 @@ public final class LeakTracker implements AutoCloseable {
     private final LeakEventLog events = new LeakEventLog();
     private final Map<Integer, LeakIndex> indexes = new HashMap<>();
     private final Clock clock;
+    private final ClientMonitor clientMonitor;
     final ChangeQueue changes;
     private final IncidentTable incidents;
     private final @Nullable Webhook webhook;
@@ -87,7 +90,7 @@ public final class LeakTracker implements AutoCloseable {
     private volatile @Nullable String historyError;
 
     /** Starts to follow the networks of {@code host}, which must have no route yet. */
-    public static LeakTracker start(LeakSettings settings, Host host, Path dataDirectory) {
+    public static LeakTracker start(LeakSettings settings, Host host, Path dataDirectory, Supplier<List<RouterStatus>> routers) {
         List<Integer> asns = host.getNodes().stream().map(Node::getAsn).toList();
         LeakTracker tracker = new LeakTracker(
                 settings,
@@ -97,8 +100,12 @@ public final class LeakTracker implements AutoCloseable {
                 new Limits(Runtime.getRuntime().maxMemory() / 5, host.getHeapBudget(), Duration.ofSeconds(1)),
                 (asn, sessionId, routeIds) -> Objects.requireNonNull(host.findNode(asn))
                         .getWatchedTable()
-                        .repeatLeakReports(sessionId, routeIds));
-        host.getNodes().forEach(node -> node.getWatchedTable().addListener(tracker.createListener(node.getAsn())));
+                        .repeatLeakReports(sessionId, routeIds),
+                ClientMonitor.create(host, routers));
+        for (Node node : host.getNodes()) {
+            node.getWatchedTable().setHoldDuration(Duration.ofSeconds(settings.rejectionHoldSeconds()));
+            node.getWatchedTable().addListener(tracker.createListener(node.getAsn()));
+        }
         return tracker;
     }
 
@@ -109,8 +116,10 @@ public final class LeakTracker implements AutoCloseable {
             Path dataDirectory,
             Clock clock,
             Limits limits,
-            ReportRequester requester) {
+            ReportRequester requester,
+            ClientMonitor clientMonitor) {
         this.clock = clock;
+        this.clientMonitor = clientMonitor;
         changes = new ChangeQueue(
                 asn -> Objects.requireNonNull(indexes.get(asn)),
                 queuedBytes -> limits.hasQueueCapacity(usedBytes.get(), queuedBytes));
@@ -129,6 +138,7 @@ public final class LeakTracker implements AutoCloseable {
         lastRestoredId = incidents.getLastId();
         BooleanSupplier hasCapacity = () -> limits.getFreeBytes(usedBytes.get()) > 0;
         asns.forEach(asn -> indexes.put(asn, new LeakIndex(asn, incidents, events, usedBytes, hasCapacity)));
+        countIncidents(incidents.getUnclosedIncidents());
         executor.scheduleWithFixedDelay(
                 TaskGuard.guardTask(this::applyChanges), POLL_MILLIS, POLL_MILLIS, TimeUnit.MILLISECONDS);
         executor.scheduleWithFixedDelay(
@@ -138,6 +148,19 @@ public final class LeakTracker implements AutoCloseable {
                 REINDEX_MILLIS,
                 REINDEX_MILLIS,
                 TimeUnit.MILLISECONDS);
+    }
+
+    /** A stored incident may be of a network that has left this host. */
+    private void countIncidents(Collection<Incident> changed) {
+        Set<LeakIndex> changedIndexes = new HashSet<>();
+        for (Incident incident : changed) {
+            LeakIndex index = indexes.get(incident.link.verifier());
+            if (index != null) {
+                index.countIncident(incident);
+                changedIndexes.add(index);
+            }
+        }
+        changedIndexes.forEach(LeakIndex::publishCounts);
     }
 
     private void requestOmittedLeaks(ReportRequester requester) {
@@ -196,6 +219,8 @@ public final class LeakTracker implements AutoCloseable {
 
     /** Saves first, so that no restart can notify the start of one incident under two ids. */
     private void saveAndNotify() {
+        countIncidents(incidents.resolveLostClients(clientMonitor));
+        incidents.notifyStateChanges();
         incidents.closeExpiredIncidents();
         if (saveIncidents(incidents.changedIncidents)) {
             incidents.changedIncidents.clear();
@@ -240,7 +265,7 @@ public final class LeakTracker implements AutoCloseable {
         return CompletableFuture.supplyAsync(
                 () -> {
                     applyChanges();
-                    return new RoutePage(asn, incidents.getIncidents(asn).values(), query);
+                    return new RoutePage(asn, incidents.getIncidents(asn).values(), query, Objects.requireNonNull(indexes.get(asn))::isSessionMarkedStale);
                 },
                 executor);
     }

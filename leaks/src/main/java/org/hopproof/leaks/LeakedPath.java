@@ -1,5 +1,6 @@
 package org.hopproof.leaks;
 
+import org.jspecify.annotations.Nullable;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.util.Arrays;
@@ -12,13 +13,21 @@ import org.hopproof.gateway.client.ResultCodec;
 
 /**
  * An AS path with the result that proves its leak, or that refuses it as malformed. Routes with equal ones share an
- * instance, which holds both in one array to give the collector little to do. Immutable, except for {@link #routeCount}.
+ * instance, which holds both in one array to give the collector little to do. Immutable, except for {@link #routeCount}
+ * and a cache.
  */
 final class LeakedPath {
     /** This object, the array's header and a slot in a hash set. */
     private static final int FIXED_BYTES = 72;
 
     private static final Role[] ROLES = Role.values();
+
+    /** How well a path shows the leaker, best first. */
+    enum Attribution {
+        CERTAIN,
+        UNCERTAIN,
+        POISONED
+    }
 
     /** The indexed routes on this path. Confined to the tracker's thread. */
     int routeCount;
@@ -28,6 +37,9 @@ final class LeakedPath {
     private final int hopCount;
     private final int leaker;
     private final int receiver;
+
+    /** Computed at first use, on the tracker's thread. */
+    private @Nullable Attribution attribution;
 
     /** Parses what {@link #encode} wrote. */
     LeakedPath(byte[] encoded) {
@@ -74,6 +86,16 @@ final class LeakedPath {
         return listedPath.loadUpdate(decode().route()) == null
                 && path.loadUpdate(update) == null
                 && Arrays.equals(listedPath.asns, 0, listedPath.length, path.asns, 0, path.length);
+    }
+
+    Attribution getAttribution() {
+        if (attribution == null) {
+            DecodedPath path = decode();
+            attribution = ResultText.isPoisoned(path.result(), path.findLeakHop())
+                    ? Attribution.POISONED
+                    : path.isLeakerCertain() ? Attribution.CERTAIN : Attribution.UNCERTAIN;
+        }
+        return attribution;
     }
 
     byte[] getEncoded() {

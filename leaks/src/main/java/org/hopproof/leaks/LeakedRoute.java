@@ -6,13 +6,17 @@ import java.time.Instant;
 import org.hopproof.core.path.Asn;
 
 /**
- * A watched route with a proven leak. Its JSON form is both an update, without communities, and a result. Immutable.
+ * A watched route with a proven or held leak. Its JSON form is both an update, without communities, and a result. Immutable.
  *
  * @param clientName the router session or stream client that announced it
  */
-record LeakedRoute(RouteKey key, LeakedPath path, long incidentId, String clientName, long sinceMillis) {
+record LeakedRoute(RouteKey key, LeakedPath path, long incidentId, String clientName, long sinceMillis, boolean isHeld) {
     /** The {@code incidentId} of a route that was refused as malformed, which is only an event. */
     static final long NO_INCIDENT = 0;
+
+    LeakedRoute asHeld() {
+        return new LeakedRoute(key, path, incidentId, clientName, sinceMillis, true);
+    }
 
     void writeFields(JsonGenerator generator, int verifierAsn) throws IOException {
         generator.writeNumberField("verifier", Asn.toLong(verifierAsn));
@@ -25,6 +29,11 @@ record LeakedRoute(RouteKey key, LeakedPath path, long incidentId, String client
         generator.writeNumberField("neighbor", Asn.toLong(path.getNeighbor()));
         DecodedPath decoded = path.decode();
         decoded.writeRouteFields(generator, key.prefix());
-        decoded.writeResultFields(generator);
+        if (isHeld) {
+            decoded.writeHeldResultFields(generator);
+        } else {
+            decoded.writeResultFields(generator);
+            generator.writeBooleanField("leak_held", false);
+        }
     }
 }

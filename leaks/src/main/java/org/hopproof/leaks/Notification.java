@@ -2,13 +2,30 @@ package org.hopproof.leaks;
 
 import java.time.Duration;
 import java.time.Instant;
+import org.jspecify.annotations.Nullable;
 
-/** The start or the end of an incident, for the webhook. */
-record Notification(Incident incident, boolean isStart) {
-    /** Returns when it became due. The history does not store that: an end is due after the hold-down. */
+/**
+ * An event of an incident, for the webhook.
+ *
+ * @param updateTime when the state changed, for {@link Event#INCIDENT_UPDATED} only
+ */
+record Notification(Incident incident, Event event, @Nullable Instant updateTime) {
+    enum Event {
+        INCIDENT_STARTED,
+
+        /** The incident has changed to another state than {@link IncidentState#ENDED}. */
+        INCIDENT_UPDATED,
+        INCIDENT_ENDED
+    }
+
+    Notification(Incident incident, Event event) {
+        this(incident, event, null);
+    }
+
+    /** Returns when a start or an end became due. The history does not store that: an end is due after the hold-down. */
     Instant computeTime(Duration holdDown) {
         Instant start = incident.getStart();
         Instant end = incident.getEnd();
-        return isStart || end == null || end.isBefore(start) ? start : end.plus(holdDown);
+        return event == Event.INCIDENT_STARTED || end == null || end.isBefore(start) ? start : end.plus(holdDown);
     }
 }

@@ -1,5 +1,6 @@
 package org.hopproof.leaks;
 
+import java.util.function.LongPredicate;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.databind.JsonSerializable;
 import com.fasterxml.jackson.databind.SerializerProvider;
@@ -33,7 +34,8 @@ public final class RoutePage extends JsonSerializable.Base {
     private final List<LeakedRoute> routes = new ArrayList<>();
     private final @Nullable RouteKey next;
 
-    RoutePage(int verifier, Collection<Incident> incidents, LeakQuery query) {
+    /** All leaks of a session that passes {@code isSessionMarkedStale} count as held. */
+    RoutePage(int verifier, Collection<Incident> incidents, LeakQuery query, LongPredicate isSessionMarkedStale) {
         this.verifier = verifier;
         Prefix prefix = query.prefix();
         RouteKey startKey = query.cursor() != null
@@ -48,7 +50,7 @@ public final class RoutePage extends JsonSerializable.Base {
         for (int hopCount = 0; !candidates.isEmpty() && routes.size() < query.limit() && hopCount < MAX_HOP_COUNT; ) {
             Candidate first = candidates.remove();
             LeakedRoute route = first.incident().routes.records.getRoute(first.index());
-            routes.add(route);
+            routes.add(isSessionMarkedStale.test(route.key().sessionId()) ? route.asHeld() : route);
             hopCount += route.path().getHopCount();
             addCandidate(candidates, first.incident(), query, first.key(), first.index());
         }

@@ -24,6 +24,9 @@ final class RouteRecords {
     private static final int SINCE_MILLIS = 6;
     private static final int STRIDE = 7;
 
+    /** In the qualifier, above the IP version and the prefix length. */
+    private static final long HELD_FLAG = 1L << Integer.SIZE;
+
     private static final class Page {
         final long[] words = new long[STRIDE * PAGE_SIZE];
         final @Nullable LeakedPath[] paths = new LeakedPath[PAGE_SIZE];
@@ -43,7 +46,7 @@ final class RouteRecords {
         Page page = pages.get(index / PAGE_SIZE);
         int offset = STRIDE * (index % PAGE_SIZE);
         Prefix prefix = route.key().prefix();
-        page.words[offset + QUALIFIER] = (long) prefix.ipVersion() << Short.SIZE | prefix.length();
+        page.words[offset + QUALIFIER] = (route.isHeld() ? HELD_FLAG : 0) | (long) prefix.ipVersion() << Short.SIZE | prefix.length();
         page.words[offset + PREFIX_HIGH] = prefix.high();
         page.words[offset + PREFIX_LOW] = prefix.low();
         page.words[offset + SESSION_ID] = route.key().sessionId();
@@ -76,7 +79,12 @@ final class RouteRecords {
                 getPath(index),
                 page.words[offset + INCIDENT_ID],
                 Objects.requireNonNull(page.clientNames[index % PAGE_SIZE]),
-                page.words[offset + SINCE_MILLIS]);
+                page.words[offset + SINCE_MILLIS],
+                (page.words[offset + QUALIFIER] & HELD_FLAG) != 0);
+    }
+
+    void setHeld(int index) {
+        pages.get(index / PAGE_SIZE).words[STRIDE * (index % PAGE_SIZE) + QUALIFIER] |= HELD_FLAG;
     }
 
     LeakedPath getPath(int index) {

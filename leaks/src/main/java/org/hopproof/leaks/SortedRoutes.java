@@ -65,11 +65,6 @@ final class SortedRoutes {
         }
     }
 
-    /** The set must not be empty. */
-    LeakedRoute getFirstRoute() {
-        return records.getRoute((int) blocks.get(0).getLong(0));
-    }
-
     /** Returns whether the first route that is of {@code prefix} or follows it exists and satisfies {@code test}. */
     boolean testFirstPrefix(Prefix prefix, Predicate<Prefix> test) {
         int index = findRoute(RouteKey.createLowerBound(prefix), ignored -> true);

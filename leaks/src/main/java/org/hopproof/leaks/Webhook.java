@@ -1,5 +1,6 @@
 package org.hopproof.leaks;
 
+import org.hopproof.core.Labels;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.netty.handler.codec.DateFormatter;
 import java.net.URI;
@@ -66,8 +67,7 @@ final class Webhook {
     /** Cancels the notifications of an incident that was evicted from the history. */
     @SuppressWarnings("NonAtomicVolatileUpdate")
     void dropIncident(Incident incident) {
-        queue.remove(new Notification(incident, true));
-        queue.remove(new Notification(incident, false));
+        queue.removeIf(notification -> notification.incident().id == incident.id);
         if (incident.isStartNotificationDue || incident.isEndNotificationDue) {
             failureCount++;
         }
@@ -81,7 +81,7 @@ final class Webhook {
     }
 
     private void sendAttempt(Notification notification, int attemptNumber) {
-        ObjectNode body = createBody(notification.incident().createReport(), notification.isStart());
+        ObjectNode body = createBody(notification);
         HttpRequest request = HttpRequest.newBuilder(url)
                 .timeout(TIMEOUT)
                 .header("Content-Type", "application/json")
@@ -139,18 +139,32 @@ final class Webhook {
                 LOG.warn("The webhook failed {} times for incident {}: {}", attemptNumber, incident.id, error);
             }
             incident.isStartNotificationDue = false;
-            incident.isEndNotificationDue &= notification.isStart();
+            incident.isEndNotificationDue &= notification.event() != Notification.Event.INCIDENT_ENDED;
             changeListener.accept(incident);
         }
         sendNext();
     }
 
-    private static ObjectNode createBody(IncidentReport report, boolean isStart) {
-        String event = isStart ? "incident_started" : "incident_ended";
+    private static String describeEvent(Notification notification) {
+        if (notification.event() == Notification.Event.INCIDENT_STARTED) {
+            return "started";
+        }
+        return switch (notification.incident().getState()) {
+            case LEAKING -> "is proven again";
+            case HELD -> "stays rejected without a proof, while the log is stale,";
+            case UNKNOWN -> "is no longer visible, and may continue,";
+            case ENDED -> "ended";
+        };
+    }
+
+    private static ObjectNode createBody(Notification notification) {
+        IncidentReport report = notification.incident().createReport();
+        String event = Labels.format(notification.event());
+        String key = report.verifier() + "-" + report.id() + "-" + report.start() + "-" + event;
         String link = report.leaker() == 0 ? "further links" : "AS" + report.leaker() + " to AS" + report.receiver();
         String text = "Route leak %s at AS%d: %s, %d prefixes (incident %d)"
                 .formatted(
-                        isStart ? "started" : "ended", report.verifier(), link, report.peakPrefixCount(), report.id());
+                        describeEvent(notification), report.verifier(), link, report.peakPrefixCount(), report.id());
         String alternatives = report.example().possiblyIncompletePolicies().stream()
                 .map(asn -> ", or the policy of AS" + asn + " is incomplete")
                 .collect(Collectors.joining());
@@ -161,7 +175,7 @@ final class Webhook {
                 .createObjectNode()
                 .put("version", 1)
                 .put("event", event)
-                .put("key", report.verifier() + "-" + report.id() + "-" + report.start() + "-" + event)
+                .put("key", notification.updateTime() == null ? key : key + "-" + notification.updateTime())
                 .put("text", alternatives.isEmpty() ? text : text + ". Either that is a leak" + alternatives);
         body.set("incident", incident);
         return body;

@@ -1,5 +1,6 @@
 package org.hopproof.leaks;
 
+import org.hopproof.leaks.ClientMonitor.Visibility;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.hopproof.net.Polling.waitUntil;
 
@@ -69,6 +70,8 @@ class LeakTrackerTest {
     private volatile CompletableFuture<Void> receiverAvailability = CompletableFuture.completedFuture(null);
     private final Set<Long> requestedRouteIds = ConcurrentHashMap.newKeySet();
     private final HeapBudget heap = new HeapBudget(1L << 40);
+    private final AtomicInteger monitorCallCount = new AtomicInteger();
+    private volatile Visibility visibility = Visibility.INTERRUPTED;
     private HttpServer receiver;
     private LeakTracker tracker;
     private WatchedTable.Listener listener;
@@ -109,12 +112,16 @@ class LeakTrackerTest {
         String url = hasWebhook ? "http://127.0.0.1:" + receiver.getAddress().getPort() + "/hook" : null;
         LeakTracker.Limits limits = new LeakTracker.Limits(maxBytes, heap, Duration.ofMillis(2));
         tracker = new LeakTracker(
-                new LeakSettings(url, 60),
+                new LeakSettings(url, 60, null),
                 List.of(VERIFIER),
                 directory,
                 clock,
                 limits,
-                (asn, sessionId, routeIds) -> LongStream.of(routeIds).forEach(requestedRouteIds::add));
+                (asn, sessionId, routeIds) -> LongStream.of(routeIds).forEach(requestedRouteIds::add),
+                (asn, clientKey) -> {
+                    monitorCallCount.incrementAndGet();
+                    return visibility;
+                });
         listener = tracker.createListener(VERIFIER);
     }
 
@@ -303,6 +310,118 @@ class LeakTrackerTest {
         assertThat(tracker.listIncidents(VERIFIER, query, true).join().incidents())
                 .map(IncidentReport::id)
                 .containsExactly(3L, 2L);
+    }
+
+    private List<IncidentState> listStates() {
+        return listIncidents().stream().map(IncidentReport::state).toList();
+    }
+
+    /** Lets the tracker see {@code newVisibility} at the present time, and again after {@code seconds}. */
+    private void keepVisibility(Visibility newVisibility, int seconds) throws Exception {
+        listIncidents();
+        visibility = newVisibility;
+        int callCount = monitorCallCount.get();
+        waitUntil(monitorCallCount::get, count -> count > callCount + 1);
+        nowSeconds.addAndGet(seconds);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void incidentOfALostSessionEndsOnlyOnceItsRouterHasHadTimeToSendItsTable(boolean isRestart) throws Exception {
+        startTracker(true, Long.MAX_VALUE);
+        listener.onLeakStart(createLeak(1, 0, formatPrefix(0), 20, 30));
+        awaitEvents("incident_started 1");
+        if (isRestart) {
+            waitUntil(this::readEntries, entries -> !entries.get(0).isStartNotificationDue());
+            tracker.close();
+            startTracker(true, Long.MAX_VALUE);
+        } else {
+            listener.onSessionEnd(1);
+        }
+
+        keepVisibility(Visibility.INTERRUPTED, 100_000);
+
+        awaitEvents("incident_started 1", "incident_updated 1");
+        assertThat(requests.get(1).path("text").asText()).contains("may continue");
+        assertThat(listIncidents().get(0)).extracting(IncidentReport::state, IncidentReport::end).containsExactly(IncidentState.UNKNOWN, null);
+        assertThat(tracker.getCounts(VERIFIER)).isEqualTo(new LeakCounts(0, 0, 0, 1, 1));
+        keepVisibility(Visibility.VISIBLE, 299);
+        assertThat(listStates()).containsExactly(IncidentState.UNKNOWN);
+        nowSeconds.incrementAndGet();
+        awaitEvents("incident_started 1", "incident_updated 1", "incident_ended 1");
+        assertThat(tracker.getCounts(VERIFIER)).isEqualTo(LeakCounts.NONE);
+    }
+
+    @Test
+    void incidentOfAClientThatNeverReturnsIsClosedAsUnknown() throws Exception {
+        startTracker(true, Long.MAX_VALUE);
+        listener.onLeakStart(createLeak(1, 0, formatPrefix(0), 20, 30));
+        listener.onSessionEnd(1);
+
+        keepVisibility(Visibility.DEPARTED, 3600);
+
+        waitUntil(this::readEntries, entries -> entries.get(0).isClosed());
+        listener.onLeakStart(createLeak(2, 0, formatPrefix(0), 20, 30));
+        awaitEvents("incident_started 1", "incident_updated 1", "incident_started 2");
+        assertThat(listStates()).containsExactly(IncidentState.LEAKING, IncidentState.UNKNOWN);
+    }
+
+    @Test
+    void heldAndLapsedLeaksKeepTheirIncidentOpen() throws Exception {
+        startTracker(true, Long.MAX_VALUE);
+        listener.onLeakStart(createLeak(1, 0, formatPrefix(0), 20, 30));
+        listener.onStaleMark(1, true);
+        assertThat(readFirstRoute().toString()).contains("\"leak_proven\":false,\"leak_held\":true", "stale_log", "\"leaker\":20");
+        listener.onLeakHold(1, 0);
+        listener.onStaleMark(1, false);
+        awaitEvents("incident_started 1", "incident_updated 1");
+        assertThat(requests.get(1).at("/incident/leak_held").asBoolean()).isTrue();
+        assertThat(readFirstRoute().path("leak_held").asBoolean()).isTrue();
+        assertThat(tracker.getCounts(VERIFIER)).isEqualTo(new LeakCounts(1, 1, 0, 1, 0));
+
+        listener.onLeakLapse(1, 0);
+        assertThat(listStates()).containsExactly(IncidentState.UNKNOWN);
+        listener.onLeakStart(createLeak(1, 0, formatPrefix(0), 20, 30));
+        assertThat(readFirstRoute().toString()).contains("\"leak_proven\":true", "\"leak_held\":false");
+        listener.onLeakLapse(1, 0);
+        listener.onLapseEnd(1, 0);
+        assertThat(listStates()).containsExactly(IncidentState.ENDED);
+    }
+
+    private JsonNode readFirstRoute() {
+        JsonNode page = Json.MAPPER.valueToTree(tracker.listRoutes(VERIFIER, ALL).join());
+        return page.at("/routes/0");
+    }
+
+    @Test
+    void restoresAnOpenIncidentThatWasStoredWithoutItsStateAndItsClients() throws Exception {
+        startTracker(false, Long.MAX_VALUE);
+        listener.onLeakStart(createLeak(1, 0, formatPrefix(0), 20, 30));
+        tracker.close();
+        try (Database database = new Database(directory.resolve(IncidentStore.FILE_NAME))) {
+            database.runTransaction(() -> database.executeStatement("UPDATE incidents SET entry = json_remove(entry,"
+                    + " '$.clients', '$.notified_state', '$.report.state', '$.report.leak_held')"));
+        }
+
+        startTracker(false, Long.MAX_VALUE);
+
+        assertThat(listStates()).containsExactly(IncidentState.UNKNOWN);
+        keepVisibility(Visibility.VISIBLE, 300);
+        waitUntil(this::listStates, List.of(IncidentState.ENDED)::equals);
+    }
+
+    @Test
+    void exampleIsARouteThatNamesTheLeakerIfThereIsOne() {
+        startTracker(false, Long.MAX_VALUE);
+        RouteReport uncertain = createLeak(1, 0, formatPrefix(0), 20, 30);
+        uncertain.result().setHop(0, HopType.UNLISTED, Answer.NOT_PROVIDER, 1, Answer.NOT_PROVIDER, 1);
+        listener.onLeakStart(uncertain);
+        assertThat(listIncidents().get(0).example().isLeakerCertain()).isFalse();
+
+        listener.onLeakStart(createLeak(1, 1, formatPrefix(1), 20, 30));
+
+        assertThat(listIncidents().get(0).example().isLeakerCertain()).isTrue();
+        assertThat(listIncidents().get(0).example().route().path("prefix").asText()).isEqualTo(formatPrefix(1));
     }
 
     private List<IncidentStore.Entry> readEntries() throws IOException {

@@ -1,5 +1,7 @@
 package org.hopproof.cli.operator;
 
+import picocli.CommandLine.ExitCode;
+import org.hopproof.gateway.client.ClientProfile;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.netty.handler.codec.http.HttpMethod;
@@ -151,6 +153,25 @@ public final class EnforcementCommand {
                 options, HttpMethod.DELETE, "exemptions?" + LeakFilterOptions.formatParameter("id", argument.id), null);
     }
 
+    @Command(
+            name = "release",
+            description = "Ends the rejections that the network's hosts hold while the log is stale. It needs no log.")
+    int releaseHolds(@Mixin RequestOptions options) throws IOException {
+        int exitCode = ExitCode.OK;
+        for (ClientProfile profile : options.target.loadAllProfiles()) {
+            try {
+                JsonNode release = new ApiClient(profile).send(HttpMethod.POST, "enforcement/release", null, JsonNode.class);
+                spec.commandLine().getOut().println(options.isJson
+                        ? release
+                        : "AS%s: released %s held routes at %s".formatted(release.path("asn"), release.path("released_count"), profile.httpAddress()));
+            } catch (IOException e) {
+                spec.commandLine().getErr().println("error: the host at " + profile.httpAddress() + " keeps its holds: " + e.getMessage());
+                exitCode = ExitCode.SOFTWARE;
+            }
+        }
+        return exitCode;
+    }
+
     private void sendChange(RequestOptions options, HttpMethod method, String path, @Nullable Object body)
             throws IOException {
         printReport(options, options.target.createClient().send(method, "enforcement/" + path, body, JsonNode.class));
@@ -210,6 +231,7 @@ public final class EnforcementCommand {
                 + route.path("cause").asText()
                 + (route.hasNonNull("leaker") ? " by AS" + route.path("leaker") : "") + "  "
                 + formatLabel(route.path("action"))
+                + (route.path("leak_held").asBoolean() ? " (leak_held)" : "")
                 + (route.hasNonNull("exemption") ? " " + route.path("exemption").asText() : "")
                 + (route.path("is_unrouted").asBoolean() ? "  no other route" : "");
     }

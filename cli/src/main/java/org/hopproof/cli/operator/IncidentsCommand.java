@@ -32,7 +32,7 @@ public final class IncidentsCommand implements Callable<Integer> {
         String link = incident.path("leaker").asLong() == 0
                 ? "further links"
                 : "AS" + incident.path("leaker") + " to AS" + incident.path("receiver");
-        return "incident %s: %s, %s to %s, %s prefixes (at most %s), received from %s%n  %s  %s  %s"
+        return "incident %s: %s, %s to %s, %s prefixes (at most %s), received from %s%s%n  %s  %s  %s"
                 .formatted(
                         incident.path("id"),
                         link,
@@ -41,8 +41,17 @@ public final class IncidentsCommand implements Callable<Integer> {
                         incident.path("prefix_count"),
                         incident.path("peak_prefix_count"),
                         RoutesCommand.joinAsns(incident.path("neighbors"), "AS"),
+                        describeState(incident.path("state").asText()),
                         example.path("route").path("prefix").asText("-"),
                         RoutesCommand.joinAsns(example.path("route").path("as_path"), ""),
                         example.path("explanation").asText());
+    }
+
+    private static String describeState(String state) {
+        return switch (state) {
+            case "held" -> "; rejected without a proof while the log is stale (leak_held)";
+            case "unknown" -> "; unknown: a session was lost or the proof has lapsed, so a router may still use the leak";
+            default -> "";
+        };
     }
 }

@@ -12,7 +12,7 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
 
 /** The {@code routes} command. */
-@Command(name = "routes", description = "Lists the routes of this network's routers that have a proven leak now.")
+@Command(name = "routes", description = "Lists the routes of this network's routers that have a proven or held leak.")
 public final class RoutesCommand implements Callable<Integer> {
     @Spec
     private CommandSpec spec;
@@ -42,7 +42,8 @@ public final class RoutesCommand implements Callable<Integer> {
 
     static String formatRoute(JsonNode route) {
         return route.path("prefix").asText("-") + "  " + joinAsns(route.path("as_path"), "") + "  "
-                + route.path("explanation").asText();
+                + route.path("explanation").asText()
+                + (route.path("leak_held").asBoolean() ? " (leak_held)" : "");
     }
 
     /** Returns the numbers of {@code array}, each after {@code prefix}, separated by spaces. */

@@ -51,6 +51,9 @@ record EnforcementEndpoints(Host host, Enforcement enforcement) {
 
     record RoutePage(List<RejectedRoute> routes, @Nullable String nextCursor) {}
 
+    /** @param releasedCount the routes whose hold has ended */
+    record Release(long asn, long releasedCount) {}
+
     record ModeBody(@Nullable String mode, @Nullable String router) {}
 
     record LimitBody(@Nullable Integer maxUnroutedPrefixes) {}
@@ -64,6 +67,7 @@ record EnforcementEndpoints(Host host, Enforcement enforcement) {
         return List.of(
                 new Endpoint(HttpMethod.GET, "enforcement", Access.ROUTER, this::readReport),
                 new Endpoint(HttpMethod.GET, "enforcement/routes", Access.ROUTER, this::listRoutes),
+                new Endpoint(HttpMethod.POST, "enforcement/release", Access.OPERATOR, this::releaseHolds),
                 createChange(HttpMethod.PUT, "enforcement/mode", this::setMode),
                 createChange(HttpMethod.PUT, "enforcement/limit", this::setLimit),
                 createChange(
@@ -75,6 +79,13 @@ record EnforcementEndpoints(Host host, Enforcement enforcement) {
                         "enforcement/exemptions",
                         (asn, request) -> enforcement.addExemption(asn, request.readBody(Exemption.Request.class))),
                 createChange(HttpMethod.DELETE, "enforcement/exemptions", this::removeExemption, "id"));
+    }
+
+    /** Concerns only this host and the present outage, so nothing is saved or logged. */
+    private CompletableFuture<Release> releaseHolds(ApiRequest request) {
+        request.getQuery().checkNames();
+        long asn = Asn.toLong(request.getNode().getAsn());
+        return request.getNode().getWatchedTable().releaseHolds().thenApplyAsync(count -> new Release(asn, count));
     }
 
     private CompletableFuture<Report> readReport(ApiRequest request) {

@@ -12,8 +12,10 @@ import org.jspecify.annotations.Nullable;
  * @param epoch the epoch that the node can prove, or 0
  * @param operatorAction the cause and the remedy, if {@code state} or that of the budget lasts until the operator acts
  * @param receivedQuestions counted from the start of the host
- * @param leakCount the watched routes that have a proven leak now
+ * @param leakCount the watched routes that have a proven or held leak now
+ * @param heldLeakCount those of them that are only held
  * @param unindexedLeakCount those of them that no listing shows, because the index was at its memory limit
+ * @param unknownIncidentCount the open incidents without a listed route, which a router may still use
  * @param blockedHops the refused questions whose answers could prove that a watched route leaks
  * @param hosts the network's hosts; empty if it has no standby
  * @param replicated whether every standby has confirmed the last acknowledged change
@@ -27,8 +29,10 @@ public record NetworkStatus(
         List<String> warnings,
         long receivedQuestions,
         long leakCount,
+        long heldLeakCount,
         long unindexedLeakCount,
         int openIncidentCount,
+        int unknownIncidentCount,
         List<BlockedHop> blockedHops,
         List<NetworkHost> hosts,
         boolean replicated,

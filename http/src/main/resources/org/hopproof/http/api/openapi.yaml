@@ -339,6 +339,23 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/RejectedRoutes"}
         default: {$ref: "#/components/responses/Error"}
+  /v1/networks/{asn}/enforcement/release:
+    parameters: [$ref: "#/components/parameters/Asn"]
+    post:
+      operationId: releaseHolds
+      summary: Ends the rejections that this host holds in the present log outage; needs no log (operator)
+      responses:
+        "200":
+          description: The routers' sessions have been told
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [asn, released_count]
+                properties:
+                  asn: {$ref: "#/components/schemas/Asn"}
+                  released_count: {type: integer, format: int64}
+        default: {$ref: "#/components/responses/Error"}
   /v1/networks/{asn}/enforcement/mode:
     parameters: [$ref: "#/components/parameters/Asn"]
     put:
@@ -518,6 +535,7 @@ components:
         action: {type: string, enum: [rejected, would_reject, exempt, over_limit]}
         exemption: {type: string, nullable: true}
         is_unrouted: {type: boolean}
+        leak_held: {type: boolean, description: Whether it stays rejected without a proof while the log is stale}
     Asn: {type: integer, format: int64, minimum: 0, maximum: 4294967295}
     Asns: {type: array, items: {$ref: "#/components/schemas/Asn"}}
     Counts: {type: object, additionalProperties: {type: integer, format: int64}}
@@ -553,6 +571,7 @@ components:
                  timeout, bad_proof, budget_exceeded, stale_log, overloaded, malformed_path]
         ramp_check: {$ref: "#/components/schemas/Verdict"}
         leak_proven: {type: boolean, description: "The answers prove a leak, whatever the missing ones would say"}
+        leak_held: {type: boolean, description: "Of a watched route: its leak was proven when the log became stale, and it stays rejected"}
         lacks_link_token: {type: boolean, description: Present if a link token could decide the route}
         role: {type: string, description: "The neighbor's role as used, or unlisted; absent in a batch"}
         hops: {type: array, description: From the origin to the verifier, items: {$ref: "#/components/schemas/Hop"}}
@@ -621,7 +640,12 @@ components:
         leaker: {$ref: "#/components/schemas/Asn"}
         receiver: {$ref: "#/components/schemas/Asn"}
         start: {type: string, format: date-time}
-        end: {type: string, format: date-time, nullable: true}
+        end: {type: string, format: date-time, nullable: true, description: Null while the incident is open}
+        state:
+          type: string
+          enum: [leaking, held, unknown, ended]
+          description: Unknown if a session was lost or the proof has lapsed, so that a router may still use the leak
+        leak_held: {type: boolean, description: Whether a route is rejected without a proof while the log is stale}
         prefix_count: {type: integer, description: The distinct prefixes that leak now}
         peak_prefix_count: {type: integer}
         route_count: {type: integer}
@@ -641,7 +665,8 @@ components:
             - type: object
               required: [type, sequence, time]
               properties:
-                type: {type: string, enum: [leak, leak_end]}
+                type: {type: string, enum: [leak, leak_held, leak_end]}
+                may_still_leak: {type: boolean, description: Present if leak_end follows a lost session or a lapsed proof}
                 sequence: {type: integer, format: int64, description: Counts from 1 at each start of the host}
                 time: {type: string, format: date-time}
         - allOf:
@@ -796,9 +821,11 @@ components:
         epoch: {type: integer, description: 0 while the node has no commitment that it can open}
         operator_action: {type: string, nullable: true}
         received_questions: {type: integer, format: int64}
-        leak_count: {type: integer, format: int64, description: The watched routes that have a proven leak now}
+        leak_count: {type: integer, format: int64, description: The watched routes that have a proven or held leak now}
+        held_leak_count: {type: integer, format: int64, description: Those of them that are only held}
         unindexed_leak_count: {type: integer, format: int64, description: Those of them that no listing shows}
         open_incident_count: {type: integer}
+        unknown_incident_count: {type: integer, description: Those of them without a listed route}
         blocked_hops:
           type: array
           description: Refused questions of the last ten minutes whose answers could prove that a watched route leaks.

@@ -102,7 +102,7 @@ final class HttpFixture implements AutoCloseable {
                 log,
                 new Environment(clock, Transport.Interceptor.NONE));
         enforcement = new Enforcement(new SharedSettings(directory, clock), clock);
-        leaks = LeakTracker.start(LeakSettings.DEFAULT, host, directory);
+        leaks = LeakTracker.start(LeakSettings.DEFAULT, host, directory, List::of);
         server = startServer(HttpSettings.of(FREE_PORT));
     }
 

@@ -291,7 +291,7 @@ class HttpStandbyTest {
                     .startReplication(new Replicator.Settings(identity, interceptor, null, getRejoinFile(), settings));
             host.whenReady().get(HttpFixture.TIMEOUT_SECONDS, TimeUnit.SECONDS);
             enforcement = new Enforcement(settings, clock);
-            leaks = LeakTracker.start(LeakSettings.DEFAULT, host, directory);
+            leaks = LeakTracker.start(LeakSettings.DEFAULT, host, directory, List::of);
             server = HttpServer.start(
                     HttpSettings.of(HttpFixture.FREE_PORT),
                     host,

@@ -38,7 +38,11 @@ public final class ConfiguredRouter {
     }
 
     String describeSession() {
-        return protocol + " session with " + NetUtil.toAddressString(address);
+        return describeSession(protocol, NetUtil.toAddressString(address));
+    }
+
+    static String describeSession(String protocol, String address) {
+        return protocol + " session with " + address;
     }
 
     synchronized void addConnection(RouterConnection connection) {

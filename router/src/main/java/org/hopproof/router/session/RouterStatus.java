@@ -1,5 +1,6 @@
 package org.hopproof.router.session;
 
+import java.util.Locale;
 import java.time.Instant;
 import java.util.List;
 import org.hopproof.core.path.Role;
@@ -25,6 +26,11 @@ public record RouterStatus(
         long firstAsMismatchCount,
         long routeCount,
         List<Neighbor> neighbors) {
+    /** Returns the name under which the router's routes are reported. */
+    public String describeSession() {
+        return ConfiguredRouter.describeSession(protocol.toUpperCase(Locale.ROOT), address);
+    }
+
     /**
      * An external neighbor.
      *
