@@ -12,7 +12,7 @@ public record IncidentPage(
     /** Exceeds every id. The cursor is the sort key of the next incident. */
     private static final long OPEN_KEY_OFFSET = 1_000_000_000_000L;
 
-    /** @param isOpenFirst sorts the open incidents before the ended ones */
+    /** @param isOpenFirst sorts those with a listed route first, and the ended ones last */
     static IncidentPage select(Collection<Incident> incidents, LeakQuery query, boolean isOpenFirst) {
         String cursor = query.cursor();
         if (cursor != null && !cursor.matches("\\d{1,18}")) {
@@ -34,6 +34,7 @@ public record IncidentPage(
     }
 
     private static long getSortKey(Incident incident, boolean isOpenFirst) {
-        return incident.id + (isOpenFirst && incident.isOpen() ? OPEN_KEY_OFFSET : 0);
+        int rank = incident.hasRoutes() ? 2 : incident.isOpen() ? 1 : 0;
+        return incident.id + (isOpenFirst ? rank * OPEN_KEY_OFFSET : 0);
     }
 }

@@ -56,6 +56,7 @@ class CodecTest {
             result.setHop(hop, drawConstant(HopType.values()), sender, random.nextInt(), receiver, random.nextInt());
         }
         result.leakProven = random.nextBoolean();
+        result.leakHeld = random.nextBoolean();
         result.lacksLinkToken = random.nextBoolean();
         if (result.hopCount > 0 && random.nextBoolean()) {
             result.setAspaAnswers(random.nextInt(result.hopCount), Answer.NOT_PROVIDER, Answer.PROVIDER);

@@ -194,11 +194,11 @@ class StreamServerTest {
     }
 
     @Test
-    void answersANewerClientInVersionTwoWithItsFlags() throws Exception {
+    void answersANewerClientInVersionThreeWithItsFlags() throws Exception {
         try (var fixture = new StreamFixture(StreamLimits.DEFAULT);
                 var client = fixture.new RawClient()) {
             client.sendHex("01000006 48505253 0009 02000010 00000007 00000001 7365637265742d31");
-            assertThat(ByteBufUtil.hexDump(client.readFrame().body())).isEqualTo("485052530002");
+            assertThat(ByteBufUtil.hexDump(client.readFrame().body())).isEqualTo("485052530003");
             assertThat(ByteBufUtil.hexDump(client.readFrame().body())).isEqualTo("0000000700");
         }
     }
