@@ -92,9 +92,16 @@ class LeakCommandsTest {
             waitUntil(notifications::size, count -> count == 1);
         }
         waitUntil(notifications::size, count -> count == 2);
+        assertThat(runAs(9, "incidents --state open")).contains(" to now", "a router may still use the leak");
+        assertThat(runAs(9, "status")).contains("routers may still use the routes of 1 unknown incidents");
+        assertThat(runAs(9, "enforcement release")).contains("released 0 held routes");
+        try (StreamRouter router = new StreamRouter(lab.getRouterProfile(9))) {
+            router.announceRoutes(0, 10, Role.PROVIDER, 2, 3);
+            waitUntil(notifications::size, count -> count == 3);
+        }
         assertThat(notifications)
                 .map(body -> body.path("event").asText())
-                .containsExactly("incident_started", "incident_ended");
+                .containsExactly("incident_started", "incident_updated", "incident_ended");
 
         String history = runAs(9, "incidents --state ended");
         assertThat(history).contains("incident 1: AS3 to AS2", "0 prefixes (at most 6000), received from AS2");

@@ -57,6 +57,9 @@ class PageStateTest extends PageTestBase {
             browser.clickElement(ROUTE_ROWS + " a");
             browser.awaitCount("#verdict", 1);
             assertThat(browser.driver.getCurrentUrl()).contains("role=customer");
+            assertThat(browser.readValue("#path")).isEqualTo("64503 64506 64502");
+            browser.clickElement("#verify");
+            browser.awaitText("#advice", "Verified with the route's role, customer");
         }
         submitPath(VALID_TEXT);
         browser.awaitText("#verdict.valid", "valid");
@@ -206,6 +209,65 @@ class PageStateTest extends PageTestBase {
             browser.awaitText(ROUTE_ROWS, "10.5.0.0/24");
             submitExemption("10.5.0.0/16", "covering", "");
             browser.awaitText("#enforcement-notice", "It matches no route that leaks now, so not 10.5.0.0/24");
+            submitExemption("10.5.0.0/2", "typing error", "");
+            browser.awaitText("#enforcement-error", "has address bits beyond its length");
+            submitExemption("10.5.0.0/24", "exact", "");
+            assertThat(browser.awaitText("#enforcement-notice", "exactly 10.5.0.0/24"))
+                    .doesNotContain("matches no route");
+            browser.pasteText("[name=origin]", "64999");
+            submitExemption("", "origin", "");
+            browser.awaitText("#enforcement-notice", "It matches no route that leaks now.");
+        }
+    }
+
+    @Test
+    void neitherASecondSubmissionNorALateReplyErasesAnything() throws Exception {
+        signIn(lab.getProfile(STUBS[10]));
+        submitExemption("192.0.2.0/24", "first", "");
+        browser.awaitText("#enforcement-notice", "Saved the exemption");
+        countChangeRequests();
+        browser.clickElement("#add-exemption");
+        assertThat(browser.driver.executeScript("return changeCount")).isEqualTo(0L);
+
+        browser.holdResponses("POST .*/exemptions");
+        submitExemption("198.51.100.0/24", "second", "");
+        browser.awaitHeldResponses(1);
+        browser.pasteText("[name=prefix]", "203.0.113");
+        browser.releaseResponses();
+
+        browser.awaitText("#enforcement-notice", "exactly 198.51.100.0/24");
+        assertThat(browser.readValue("[name=prefix]")).isEqualTo("203.0.113");
+    }
+
+    @Test
+    void aChangeThatDidNotReachTheNodeIsNoLongerBlamedOnItOnceItResponds() throws Exception {
+        signIn(lab.getProfile(STUBS[11]));
+        browser.driver.executeScript("const send = fetch; window.fetch = (path, options) =>"
+                + " options.body?.includes('lost') ? Promise.reject(new TypeError()) : send(path, options)");
+        submitExemption("192.0.2.0/24", "lost", "");
+        assertThat(browser.awaitText("#enforcement-pending", "has not taken effect"))
+                .doesNotContain("cannot be reached");
+
+        submitExemption("192.0.2.0/24", "saved", "");
+
+        browser.awaitText("#enforcement-notice", "Saved the exemption");
+        assertThat(browser.readTexts("#enforcement-pending, #enforcement-error"))
+                .isEmpty();
+    }
+
+    @Test
+    void largeTextDoesNotWidenThePage() throws Exception {
+        browser.setViewport(320, 700);
+        signIn(lab.getProfile(VERIFIER));
+        try (StreamRouter router = connectRouter()) {
+            router.announceRoutes(20, 21, Role.PROVIDER, 64503, 64506, 64502);
+            browser.awaitText(ROUTE_ROWS, "10.0.20.0/24");
+            browser.clickElement(ROUTE_ROWS + " a");
+            browser.awaitCount("#verdict", 1);
+            assertThat(browser.driver.executeScript(
+                            "document.querySelectorAll('body *:not(svg *)').forEach((element) => element.style.fontSize = '30px');"
+                                    + "return document.documentElement.scrollWidth"))
+                    .isEqualTo(320L);
         }
     }
 
@@ -214,7 +276,7 @@ class PageStateTest extends PageTestBase {
         int asn = STUBS[6];
         signIn(lab.getProfile(asn));
         Instant start = Instant.now();
-        submitExemption("192.0.2.0/24", "duration", "7d");
+        submitExemption("192.0.2.0/24", "duration", "7 Days");
         browser.awaitText("#exemptions", "duration");
         assertThat(Instant.parse(readReport(asn, "enforcement")
                                 .at("/exemptions/0/expires")
@@ -328,13 +390,20 @@ class PageStateTest extends PageTestBase {
     @Order(LATE + 1)
     void aLogOutageIsShownEarlyAndNeverAsTheEndOfALeak() throws Exception {
         signIn(lab.getProfile(VERIFIER));
+        browser.driver.get(getUrl(VERIFIER) + "#as=64510&prefix=10.0.9.0/24");
         try (StreamRouter router = connectRouter()) {
             router.announceRoutes(9, 10, Role.PROVIDER, LEAKED_PATH);
             browser.awaitText(ROUTE_ROWS, "10.0.9.0/24");
             lab.kill("log-0");
             browser.awaitText("#alerts", "The log does not respond");
+            browser.awaitText("#incidents .state", "held without a proof");
+            browser.awaitText(ROUTE_ROWS + " .action", "held");
+            browser.awaitCount("#release-holds", 1);
+            browser.clickElement("#release-holds");
+            browser.driver.switchTo().alert().accept();
+            browser.awaitText("#release-status", "Released 1 held route");
             browser.awaitText("#no-routes", "Unknown: without the log, routers may use leaks");
-            assertThat(browser.readTexts("#incidents .state")).containsOnly("unproven now, may still leak");
+            assertThat(browser.readTexts("#incidents .state")).containsExactly("unproven now, may still leak");
         }
         lab.kill(lab.getHostName(VERIFIER));
         lab.startProcess(lab.getHostName(VERIFIER));

@@ -20,6 +20,7 @@ import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -67,7 +68,7 @@ class PageTest extends PageTestBase {
                 StreamRouter router = connectRouter()) {
             browser.awaitText(ROUTE_ROWS, "192.0.2.0/24");
             router.announceRoutes(0, 3, Role.PROVIDER, 64503, 64506, 64502);
-            browser.awaitText("#leak-counts", "2 open, 4 routes");
+            browser.awaitText("#leak-counts", "2 active, 4 routes");
             browser.awaitText("#router-status", bmp.getLocalAddress().getHostAddress() + "up, 1 route");
             browser.awaitText("#relay-status", "connected");
             browser.awaitCount("#alerts li", 0);
@@ -80,6 +81,10 @@ class PageTest extends PageTestBase {
             browser.clickElement("#incidents li:last-child summary");
             browser.awaitText(".evidence p", "AS64502, epoch 1: AS64505 is not my provider");
         }
+        browser.awaitText("#no-routes", "Unknown: without a session, 127.0.0.1 may use leaks");
+        waitUntil(
+                () -> browser.readTexts("#incidents .state"),
+                Collections.nCopies(2, "unproven now, may still leak")::equals);
         assertThat(browser.driver.manage().logs().get(LogType.BROWSER).getAll())
                 .noneMatch(entry -> entry.getMessage().contains(getUrl(VERIFIER)));
 
@@ -125,7 +130,7 @@ class PageTest extends PageTestBase {
                 browser.awaitText(".leaker", "AS64506");
                 browser.driver.navigate().refresh();
             }
-            browser.awaitText("#leak-counts", "1 open, 25 routes");
+            browser.awaitText("#leak-counts", "1 active, 25 routes");
             browser.awaitCount(ROUTE_ROWS, 25);
 
             submitPath("64502 64505 64501 64500");
@@ -133,7 +138,7 @@ class PageTest extends PageTestBase {
             runCommand("policy", "add", "--providers", 64505, "--lab", lab.getDirectory(), "--as", 64501);
             browser.awaitCount(ROUTE_ROWS, 0);
             browser.awaitText("#verdict.valid", "valid");
-            browser.awaitText("#leak-counts", "0 open, 0 routes");
+            browser.awaitText("#leak-counts", "0 active, 0 routes");
         } finally {
             runCommand("policy", "remove", "--providers", 64505, "--lab", lab.getDirectory(), "--as", 64501);
         }
@@ -290,6 +295,9 @@ class PageTest extends PageTestBase {
             browser.clickElement(".incident-id");
             assertThat(browser.driver.getCurrentUrl()).endsWith("#as=64510&incident=" + id);
             browser.awaitCount("#incidents li", 1);
+            browser.awaitCount("#incidents details[open]", 1);
+            router.withdrawRoutes(900, 901);
+            browser.awaitText("#incidents .state", "ended");
         }
         browser.driver.get(getUrl(VERIFIER) + "#as=64510&state=ended&prefix=10.3.0.0/16");
         browser.awaitText("#incidents .state", "ended");
@@ -297,7 +305,7 @@ class PageTest extends PageTestBase {
         browser.clickElement("#incidents strong");
         assertThat(runAudit(browser.downloadFile("#incidents button", directory.resolve("incident-" + id + ".jsonl"))))
                 .contains("1 results confirmed", "invalid, leaker AS64506");
-        browser.awaitText("#incidents .hint", "hopproof audit");
+        browser.awaitText("#incidents .hint", "--output log.export && hopproof audit");
         submitPath("64502 64505");
         browser.awaitText("#verdict.valid", "valid");
         assertThat(runAudit(browser.downloadFile("#download-evidence", directory.resolve("evidence.jsonl"))))
@@ -471,6 +479,29 @@ class PageTest extends PageTestBase {
         browser.saveScreenshot("page-unreachable.png");
         lab.startProcess(lab.getHostName(remoteAsn));
         browser.awaitText("#verdict.valid", "valid");
+    }
+
+    @Test
+    @Order(LATE)
+    void evidenceThatAnOutagePreventsNamesTheUnreachableNetwork() throws Exception {
+        int remoteAsn = IntStream.of(64502, 64503)
+                .filter(asn -> !lab.getHostName(asn).equals(lab.getHostName(VERIFIER)))
+                .findFirst()
+                .orElseThrow();
+        signIn(lab.getProfile(VERIFIER));
+        browser.driver.get(getUrl(VERIFIER) + "#as=64510&prefix=10.0.5.0/24");
+        try (StreamRouter router = connectRouter()) {
+            router.announceRoutes(5, 6, Role.PROVIDER, 64503, 64506, 64502);
+            browser.awaitText("#incidents .state", "leaking");
+            lab.kill(lab.getHostName(remoteAsn));
+            browser.clickElement("#incidents strong");
+            browser.clickElement("#incidents button");
+            assertThat(browser.awaitText("#incidents .hint", "No file was saved"))
+                    .contains("AS" + remoteAsn, "try again")
+                    .doesNotContain("keeps no earlier proofs");
+        } finally {
+            lab.startProcess(lab.getHostName(remoteAsn));
+        }
     }
 
     @Test

@@ -1,14 +1,14 @@
 package org.hopproof.leaks;
 
-import org.hopproof.core.verdict.Reason;
-import org.hopproof.core.verdict.Verdict;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.util.List;
 import org.hopproof.core.path.Update;
 import org.hopproof.core.verdict.Answer;
+import org.hopproof.core.verdict.Reason;
 import org.hopproof.core.verdict.Result;
+import org.hopproof.core.verdict.Verdict;
 import org.hopproof.core.verdict.VerdictRules;
 import org.hopproof.formats.text.JsonValues;
 import org.hopproof.formats.text.ResultJson;

@@ -1,10 +1,10 @@
 package org.hopproof.leaks;
 
-import java.util.List;
-import java.util.Objects;
 import it.unimi.dsi.fastutil.ints.IntLinkedOpenCustomHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.time.Instant;
+import java.util.List;
+import java.util.Objects;
 import java.util.function.Supplier;
 import org.hopproof.core.crypto.SecretHash;
 import org.hopproof.core.path.Asn;
@@ -186,7 +186,8 @@ final class Incident {
         int[] bestIndex = {-1};
         routes.findRoute(RouteKey.FIRST, index -> {
             LeakedPath.Attribution attribution = records.getPath(index).getAttribution();
-            if (bestIndex[0] < 0 || attribution.compareTo(records.getPath(bestIndex[0]).getAttribution()) < 0) {
+            if (bestIndex[0] < 0
+                    || attribution.compareTo(records.getPath(bestIndex[0]).getAttribution()) < 0) {
                 bestIndex[0] = index;
             }
             return attribution == LeakedPath.Attribution.CERTAIN;
@@ -219,6 +220,12 @@ final class Incident {
     }
 
     IncidentStore.Entry createEntry() {
-        return new IncidentStore.Entry(createReport(), isClosed, isStartNotificationDue, isEndNotificationDue, notifiedState, clients.listKeys());
+        return new IncidentStore.Entry(
+                createReport(),
+                isClosed,
+                isStartNotificationDue,
+                isEndNotificationDue,
+                notifiedState,
+                clients.listKeys());
     }
 }

@@ -1,11 +1,10 @@
 package org.hopproof.leaks;
 
-import java.util.Collection;
-import java.time.Instant;
-import org.hopproof.leaks.Notification.Event;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -20,6 +19,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
 import org.hopproof.core.path.Update;
+import org.hopproof.leaks.Notification.Event;
 import org.hopproof.net.Clock;
 import org.jspecify.annotations.Nullable;
 
@@ -196,7 +196,8 @@ final class IncidentTable {
                     && (incident.hasRoutes() || nowNanos - incident.closeNanos >= 0)) {
                 incident.notifiedState = state;
                 changedIncidents.add(incident);
-                newNotifications.add(new Notification(incident, Event.INCIDENT_UPDATED, Instant.ofEpochMilli(clock.getWallMillis())));
+                newNotifications.add(new Notification(
+                        incident, Event.INCIDENT_UPDATED, Instant.ofEpochMilli(clock.getWallMillis())));
             }
         }
     }

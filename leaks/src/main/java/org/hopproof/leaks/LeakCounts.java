@@ -10,7 +10,11 @@ package org.hopproof.leaks;
  * @param unknownIncidentCount those of them without a listed route, which a router may still use
  */
 public record LeakCounts(
-        long routeCount, long heldRouteCount, long unindexedRouteCount, int openIncidentCount, int unknownIncidentCount) {
+        long routeCount,
+        long heldRouteCount,
+        long unindexedRouteCount,
+        int openIncidentCount,
+        int unknownIncidentCount) {
     static final LeakCounts NONE = new LeakCounts(0, 0, 0, 0, 0);
 
     LeakCounts add(LeakCounts other) {

@@ -1,7 +1,5 @@
 package org.hopproof.leaks;
 
-import java.util.Set;
-import java.util.HashSet;
 import it.unimi.dsi.fastutil.Hash;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
@@ -10,8 +8,10 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.objects.Object2ObjectOpenCustomHashMap;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.stream.LongStream;
@@ -136,8 +136,8 @@ final class LeakIndex {
     }
 
     void reportMalformedRoute(RouteKey key, byte[] encodedPath, String clientName, long nowMillis) {
-        LeakedRoute route =
-                new LeakedRoute(key, new LeakedPath(encodedPath), LeakedRoute.NO_INCIDENT, clientName, nowMillis, false);
+        LeakedRoute route = new LeakedRoute(
+                key, new LeakedPath(encodedPath), LeakedRoute.NO_INCIDENT, clientName, nowMillis, false);
         events.addEvent(verifier, nowMillis, LeakEventLog.Type.MALFORMED, route);
     }
 
@@ -188,7 +188,9 @@ final class LeakIndex {
     void holdLeak(long sessionId, long routeId, long nowMillis) {
         Session session = sessions.get(sessionId);
         int index = session == null ? ABSENT : session.routes.get(routeId);
-        if (session == null || index == ABSENT || incidents.records.getRoute(index).isHeld()) {
+        if (session == null
+                || index == ABSENT
+                || incidents.records.getRoute(index).isHeld()) {
             return;
         }
         LeakedRoute route = incidents.records.getRoute(index).asHeld();
@@ -217,9 +219,8 @@ final class LeakIndex {
             return;
         }
         int index = session.routes.get(routeId);
-        Incident incident = index == ABSENT
-                ? session.lapsedIncidents.get(routeId)
-                : getIncident(incidents.records.getRoute(index));
+        Incident incident =
+                index == ABSENT ? session.lapsedIncidents.get(routeId) : getIncident(incidents.records.getRoute(index));
         removeRoute(
                 session,
                 routeId,
@@ -290,7 +291,8 @@ final class LeakIndex {
             Session session = entry.getValue();
             heldCount += isSessionMarkedStale(entry.getLongKey()) ? session.routes.size() : session.heldCount;
         }
-        int unknownCount = (int) openIncidents.stream().filter(incident -> !incident.hasRoutes()).count();
+        int unknownCount = (int)
+                openIncidents.stream().filter(incident -> !incident.hasRoutes()).count();
         counts = new LeakCounts(
                 routeCount + unindexedRouteCount, heldCount, unindexedRouteCount, openIncidents.size(), unknownCount);
     }

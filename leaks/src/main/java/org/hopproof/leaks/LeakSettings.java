@@ -1,9 +1,9 @@
 package org.hopproof.leaks;
 
-import org.hopproof.verifier.WatchedTable;
 import java.util.Objects;
 import org.hopproof.core.BadInputException;
 import org.hopproof.net.HttpUrls;
+import org.hopproof.verifier.WatchedTable;
 import org.jspecify.annotations.Nullable;
 
 /**

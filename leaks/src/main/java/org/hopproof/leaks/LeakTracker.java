@@ -1,7 +1,5 @@
 package org.hopproof.leaks;
 
-import java.util.function.Supplier;
-import org.hopproof.router.session.RouterStatus;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -19,12 +17,15 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import org.hopproof.core.path.Update;
 import org.hopproof.net.Clock;
 import org.hopproof.net.HttpUrls;
 import org.hopproof.net.TaskGuard;
 import org.hopproof.node.Host;
 import org.hopproof.node.Node;
+import org.hopproof.router.enforcement.EnforcementRules;
+import org.hopproof.router.session.RouterStatus;
 import org.hopproof.verifier.WatchedTable;
 import org.hopproof.verifier.cache.HeapBudget;
 import org.jspecify.annotations.Nullable;
@@ -90,7 +91,8 @@ public final class LeakTracker implements AutoCloseable {
     private volatile @Nullable String historyError;
 
     /** Starts to follow the networks of {@code host}, which must have no route yet. */
-    public static LeakTracker start(LeakSettings settings, Host host, Path dataDirectory, Supplier<List<RouterStatus>> routers) {
+    public static LeakTracker start(
+            LeakSettings settings, Host host, Path dataDirectory, Supplier<List<RouterStatus>> routers) {
         List<Integer> asns = host.getNodes().stream().map(Node::getAsn).toList();
         LeakTracker tracker = new LeakTracker(
                 settings,
@@ -265,7 +267,28 @@ public final class LeakTracker implements AutoCloseable {
         return CompletableFuture.supplyAsync(
                 () -> {
                     applyChanges();
-                    return new RoutePage(asn, incidents.getIncidents(asn).values(), query, Objects.requireNonNull(indexes.get(asn))::isSessionMarkedStale);
+                    return new RoutePage(
+                            asn,
+                            incidents.getIncidents(asn).values(),
+                            query,
+                            Objects.requireNonNull(indexes.get(asn))::isSessionMarkedStale);
+                },
+                executor);
+    }
+
+    /** Returns whether an exemption of {@code rules} covers a listed route. */
+    public CompletableFuture<Boolean> hasExemptRoute(int asn, EnforcementRules rules) {
+        return CompletableFuture.supplyAsync(
+                () -> {
+                    applyChanges();
+                    return incidents.getIncidents(asn).values().stream()
+                            .anyMatch(incident -> incident.routes.findRoute(
+                                            RouteKey.FIRST,
+                                            index -> incidents
+                                                    .records
+                                                    .getRoute(index)
+                                                    .isExempt(rules))
+                                    >= 0);
                 },
                 executor);
     }

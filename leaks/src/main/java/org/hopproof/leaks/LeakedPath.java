@@ -1,6 +1,5 @@
 package org.hopproof.leaks;
 
-import org.jspecify.annotations.Nullable;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.util.Arrays;
@@ -10,6 +9,7 @@ import org.hopproof.core.path.Update;
 import org.hopproof.core.verdict.Result;
 import org.hopproof.formats.text.ResultText;
 import org.hopproof.gateway.client.ResultCodec;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An AS path with the result that proves its leak, or that refuses it as malformed. Routes with equal ones share an

@@ -9,7 +9,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param updateTime when the state changed, for {@link Event#INCIDENT_UPDATED} only
  */
-record Notification(Incident incident, Event event, @Nullable Instant updateTime) {
+record Notification(
+        Incident incident, Event event, @Nullable Instant updateTime) {
     enum Event {
         INCIDENT_STARTED,
 

@@ -1,6 +1,5 @@
 package org.hopproof.leaks;
 
-import java.util.function.LongPredicate;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.databind.JsonSerializable;
 import com.fasterxml.jackson.databind.SerializerProvider;
@@ -12,14 +11,22 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.LongPredicate;
+import java.util.stream.IntStream;
 import org.hopproof.core.BadInputException;
+import org.hopproof.router.enforcement.EnforcedRouter;
+import org.hopproof.router.enforcement.RejectedRoute;
+import org.hopproof.router.session.RouterStatus;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Leaking routes in the order of their keys, which do not change when a route moves to another incident. The cursor is the
- * key of the next route, so a route that leaks throughout the paging is on exactly one page. Immutable once selected.
+ * key of the next route, so a route that leaks throughout the paging is on exactly one page. Thread-safe.
  */
 public final class RoutePage extends JsonSerializable.Base {
     /** Ends a page of long paths early, at a few MiB of JSON. */
@@ -33,6 +40,9 @@ public final class RoutePage extends JsonSerializable.Base {
     private final int verifier;
     private final List<LeakedRoute> routes = new ArrayList<>();
     private final @Nullable RouteKey next;
+
+    /** By position on the page. */
+    private final Map<Integer, RejectedRoute> rejectedRoutes = new ConcurrentHashMap<>();
 
     /** All leaks of a session that passes {@code isSessionMarkedStale} count as held. */
     RoutePage(int verifier, Collection<Incident> incidents, LeakQuery query, LongPredicate isSessionMarkedStale) {
@@ -74,6 +84,24 @@ public final class RoutePage extends JsonSerializable.Base {
         });
     }
 
+    /** Asks the BGP routers what they do with their routes on this page, and completes with the page. */
+    public CompletableFuture<RoutePage> addActions(List<EnforcedRouter> routers) {
+        return CompletableFuture.allOf(routers.stream().map(this::addActions).toArray(CompletableFuture<?>[]::new))
+                .thenApplyAsync(unused -> this);
+    }
+
+    private CompletableFuture<Void> addActions(EnforcedRouter router) {
+        String clientName = RouterStatus.describeBgpSession(router.getStatus().address());
+        List<Integer> positions = IntStream.range(0, routes.size())
+                .filter(position -> routes.get(position).clientName().equals(clientName))
+                .boxed()
+                .toList();
+        return router.findRejectedRoutes(positions.stream()
+                        .map(position -> routes.get(position).decodeRoute())
+                        .toList())
+                .thenAccept(found -> found.forEach((index, route) -> rejectedRoutes.put(positions.get(index), route)));
+    }
+
     private static RouteKey parseCursor(String cursor) {
         if (!cursor.matches("\\p{XDigit}{" + 2 * CURSOR_LENGTH + "}")) {
             throw new BadInputException("cursor is not the next_cursor of a page of routes");
@@ -102,9 +130,14 @@ public final class RoutePage extends JsonSerializable.Base {
     public void serialize(JsonGenerator generator, SerializerProvider serializers) throws IOException {
         generator.writeStartObject();
         generator.writeArrayFieldStart("routes");
-        for (LeakedRoute route : routes) {
+        for (int position = 0; position < routes.size(); position++) {
             generator.writeStartObject();
-            route.writeFields(generator, verifier);
+            routes.get(position).writeFields(generator, verifier);
+            RejectedRoute rejected = rejectedRoutes.get(position);
+            if (rejected != null) {
+                generator.writeStringField("action", rejected.action().getLabel());
+                generator.writeStringField("exemption", rejected.exemption());
+            }
             generator.writeEndObject();
         }
         generator.writeEndArray();

@@ -46,7 +46,8 @@ final class RouteRecords {
         Page page = pages.get(index / PAGE_SIZE);
         int offset = STRIDE * (index % PAGE_SIZE);
         Prefix prefix = route.key().prefix();
-        page.words[offset + QUALIFIER] = (route.isHeld() ? HELD_FLAG : 0) | (long) prefix.ipVersion() << Short.SIZE | prefix.length();
+        page.words[offset + QUALIFIER] =
+                (route.isHeld() ? HELD_FLAG : 0) | (long) prefix.ipVersion() << Short.SIZE | prefix.length();
         page.words[offset + PREFIX_HIGH] = prefix.high();
         page.words[offset + PREFIX_LOW] = prefix.low();
         page.words[offset + SESSION_ID] = route.key().sessionId();

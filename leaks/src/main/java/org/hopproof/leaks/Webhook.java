@@ -1,6 +1,5 @@
 package org.hopproof.leaks;
 
-import org.hopproof.core.Labels;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.netty.handler.codec.DateFormatter;
 import java.net.URI;
@@ -17,6 +16,7 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import org.hopproof.core.Labels;
 import org.hopproof.net.Json;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -163,8 +163,7 @@ final class Webhook {
         String key = report.verifier() + "-" + report.id() + "-" + report.start() + "-" + event;
         String link = report.leaker() == 0 ? "further links" : "AS" + report.leaker() + " to AS" + report.receiver();
         String text = "Route leak %s at AS%d: %s, %d prefixes (incident %d)"
-                .formatted(
-                        describeEvent(notification), report.verifier(), link, report.peakPrefixCount(), report.id());
+                .formatted(describeEvent(notification), report.verifier(), link, report.peakPrefixCount(), report.id());
         String alternatives = report.example().possiblyIncompletePolicies().stream()
                 .map(asn -> ", or the policy of AS" + asn + " is incomplete")
                 .collect(Collectors.joining());

@@ -1,6 +1,5 @@
 package org.hopproof.leaks;
 
-import org.hopproof.leaks.ClientMonitor.Visibility;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.hopproof.net.Polling.waitUntil;
 
@@ -35,6 +34,7 @@ import org.hopproof.core.verdict.Reason;
 import org.hopproof.core.verdict.Result;
 import org.hopproof.core.verdict.Verdict;
 import org.hopproof.formats.text.PrefixText;
+import org.hopproof.leaks.ClientMonitor.Visibility;
 import org.hopproof.net.Clock;
 import org.hopproof.net.Database;
 import org.hopproof.net.Json;
@@ -343,7 +343,9 @@ class LeakTrackerTest {
 
         awaitEvents("incident_started 1", "incident_updated 1");
         assertThat(requests.get(1).path("text").asText()).contains("may continue");
-        assertThat(listIncidents().get(0)).extracting(IncidentReport::state, IncidentReport::end).containsExactly(IncidentState.UNKNOWN, null);
+        assertThat(listIncidents().get(0))
+                .extracting(IncidentReport::state, IncidentReport::end)
+                .containsExactly(IncidentState.UNKNOWN, null);
         assertThat(tracker.getCounts(VERIFIER)).isEqualTo(new LeakCounts(0, 0, 0, 1, 1));
         keepVisibility(Visibility.VISIBLE, 299);
         assertThat(listStates()).containsExactly(IncidentState.UNKNOWN);
@@ -371,7 +373,8 @@ class LeakTrackerTest {
         startTracker(true, Long.MAX_VALUE);
         listener.onLeakStart(createLeak(1, 0, formatPrefix(0), 20, 30));
         listener.onStaleMark(1, true);
-        assertThat(readFirstRoute().toString()).contains("\"leak_proven\":false,\"leak_held\":true", "stale_log", "\"leaker\":20");
+        assertThat(readFirstRoute().toString())
+                .contains("\"leak_proven\":false,\"leak_held\":true", "stale_log", "\"leaker\":20");
         listener.onLeakHold(1, 0);
         listener.onStaleMark(1, false);
         awaitEvents("incident_started 1", "incident_updated 1");
@@ -389,7 +392,8 @@ class LeakTrackerTest {
     }
 
     private JsonNode readFirstRoute() {
-        JsonNode page = Json.MAPPER.valueToTree(tracker.listRoutes(VERIFIER, ALL).join());
+        JsonNode page =
+                Json.MAPPER.valueToTree(tracker.listRoutes(VERIFIER, ALL).join());
         return page.at("/routes/0");
     }
 
@@ -421,7 +425,8 @@ class LeakTrackerTest {
         listener.onLeakStart(createLeak(1, 1, formatPrefix(1), 20, 30));
 
         assertThat(listIncidents().get(0).example().isLeakerCertain()).isTrue();
-        assertThat(listIncidents().get(0).example().route().path("prefix").asText()).isEqualTo(formatPrefix(1));
+        assertThat(listIncidents().get(0).example().route().path("prefix").asText())
+                .isEqualTo(formatPrefix(1));
     }
 
     private List<IncidentStore.Entry> readEntries() throws IOException {

@@ -1,15 +1,15 @@
 package org.hopproof.verifier;
 
-import java.time.Duration;
-import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
 import io.netty.channel.EventLoop;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicLong;
@@ -143,7 +143,8 @@ public final class NetworkVerifier implements Verifier, WatchedTable {
     @Override
     public CompletableFuture<Long> releaseHolds() {
         return visitTables((table, watcher) -> table.releaseHolds())
-                .thenApply(counts -> counts.stream().mapToLong(Integer::longValue).sum());
+                .thenApply(
+                        counts -> counts.stream().mapToLong(Integer::longValue).sum());
     }
 
     @Override

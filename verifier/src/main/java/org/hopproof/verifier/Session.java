@@ -1,8 +1,8 @@
 package org.hopproof.verifier;
 
 import java.util.Objects;
-import java.util.function.Consumer;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import org.hopproof.core.path.Update;
 import org.hopproof.core.verdict.Reason;
 import org.hopproof.core.verdict.Result;

@@ -1,8 +1,8 @@
 package org.hopproof.verifier;
 
 import java.time.Duration;
-import java.util.Set;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.hopproof.core.crypto.SecretHash;
 import org.hopproof.core.path.Role;

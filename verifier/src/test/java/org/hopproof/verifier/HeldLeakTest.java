@@ -24,8 +24,10 @@ class HeldLeakTest extends SimulationTestBase {
 
     @BeforeEach
     void announceLeakAndValidRoute() {
-        assertThat(router.announceRoute(LEAK_ID, createPath(LEAKED_PATH)).leakProven).isTrue();
-        assertThat(router.announceRoute(VALID_ID, createPath(WEST, ORIGIN)).verdict).isEqualTo(Verdict.VALID);
+        assertThat(router.announceRoute(LEAK_ID, createPath(LEAKED_PATH)).leakProven)
+                .isTrue();
+        assertThat(router.announceRoute(VALID_ID, createPath(WEST, ORIGIN)).verdict)
+                .isEqualTo(Verdict.VALID);
     }
 
     @Test

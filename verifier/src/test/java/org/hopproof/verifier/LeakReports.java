@@ -1,9 +1,9 @@
 package org.hopproof.verifier;
 
-import java.util.HashSet;
-import java.util.Set;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 import org.hopproof.core.verdict.Result;
 
 /** Keeps the newest report of each proven leak of one client, as the index of leaks does. */

@@ -1,23 +1,20 @@
 package org.hopproof.cli.operator;
 
-import picocli.CommandLine.ExitCode;
-import org.hopproof.gateway.client.ClientProfile;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.netty.handler.codec.http.HttpMethod;
 import java.io.IOException;
 import java.io.PrintWriter;
-import java.time.Duration;
-import java.time.Instant;
-import java.time.temporal.ChronoUnit;
 import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.hopproof.gateway.client.ClientProfile;
 import org.hopproof.http.api.ApiClient;
 import org.hopproof.net.Json;
 import org.hopproof.router.enforcement.EnforcementRules;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
@@ -77,7 +74,6 @@ public final class EnforcementCommand {
         private @Nullable String expiry;
 
         ObjectNode createBody() {
-            Duration lifetime = expiry == null ? null : Durations.parseDuration(expiry);
             return Json.MAPPER
                     .createObjectNode()
                     .put("prefix", prefix)
@@ -86,14 +82,7 @@ public final class EnforcementCommand {
                     .put("neighbor", neighbor)
                     .put("leaker", leaker)
                     .put("comment", comment)
-                    .put(
-                            "expires",
-                            lifetime == null
-                                    ? expiry
-                                    : Instant.now()
-                                            .plus(lifetime)
-                                            .truncatedTo(ChronoUnit.MILLIS)
-                                            .toString());
+                    .put("expires", expiry);
         }
     }
 
@@ -160,12 +149,22 @@ public final class EnforcementCommand {
         int exitCode = ExitCode.OK;
         for (ClientProfile profile : options.target.loadAllProfiles()) {
             try {
-                JsonNode release = new ApiClient(profile).send(HttpMethod.POST, "enforcement/release", null, JsonNode.class);
-                spec.commandLine().getOut().println(options.isJson
-                        ? release
-                        : "AS%s: released %s held routes at %s".formatted(release.path("asn"), release.path("released_count"), profile.httpAddress()));
+                JsonNode release =
+                        new ApiClient(profile).send(HttpMethod.POST, "enforcement/release", null, JsonNode.class);
+                spec.commandLine()
+                        .getOut()
+                        .println(
+                                options.isJson
+                                        ? release
+                                        : "AS%s: released %s held routes at %s"
+                                                .formatted(
+                                                        release.path("asn"),
+                                                        release.path("released_count"),
+                                                        profile.httpAddress()));
             } catch (IOException e) {
-                spec.commandLine().getErr().println("error: the host at " + profile.httpAddress() + " keeps its holds: " + e.getMessage());
+                spec.commandLine()
+                        .getErr()
+                        .println("error: the host at " + profile.httpAddress() + " keeps its holds: " + e.getMessage());
                 exitCode = ExitCode.SOFTWARE;
             }
         }
@@ -186,6 +185,9 @@ public final class EnforcementCommand {
                     .getErr()
                     .println("warning: these settings may lack a change, so this host only reports, whatever mode was"
                             + " set; check them, then run 'hopproof enforcement mode'");
+        }
+        if (!report.path("exemption_matches").asBoolean(true)) {
+            spec.commandLine().getErr().println("warning: the exemption matches no route that leaks now");
         }
         PrintWriter output = spec.commandLine().getOut();
         if (options.isJson) {

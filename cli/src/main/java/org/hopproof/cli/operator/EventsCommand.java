@@ -57,7 +57,10 @@ public final class EventsCommand implements Callable<Integer> {
             return event.path("missed_count") + " events were missed because this client read too slowly";
         }
         return "%s  %-9s  %s"
-                .formatted(event.path("time").asText(), event.path("type").asText(), RoutesCommand.formatRoute(event))
+                        .formatted(
+                                event.path("time").asText(),
+                                event.path("type").asText(),
+                                RoutesCommand.formatRoute(event))
                 + (event.path("may_still_leak").asBoolean() ? " (no longer visible; a router may still use it)" : "");
     }
 }

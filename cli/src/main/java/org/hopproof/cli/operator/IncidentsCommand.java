@@ -50,7 +50,8 @@ public final class IncidentsCommand implements Callable<Integer> {
     private static String describeState(String state) {
         return switch (state) {
             case "held" -> "; rejected without a proof while the log is stale (leak_held)";
-            case "unknown" -> "; unknown: a session was lost or the proof has lapsed, so a router may still use the leak";
+            case "unknown" ->
+                "; unknown: a session was lost or the proof has lapsed, so a router may still use the leak";
             default -> "";
         };
     }

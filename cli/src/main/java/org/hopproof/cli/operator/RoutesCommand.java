@@ -43,7 +43,8 @@ public final class RoutesCommand implements Callable<Integer> {
     static String formatRoute(JsonNode route) {
         return route.path("prefix").asText("-") + "  " + joinAsns(route.path("as_path"), "") + "  "
                 + route.path("explanation").asText()
-                + (route.path("leak_held").asBoolean() ? " (leak_held)" : "");
+                + (route.path("leak_held").asBoolean() ? " (leak_held)" : "")
+                + (route.has("action") ? "  [" + route.path("action").asText().replace('_', '-') + "]" : "");
     }
 
     /** Returns the numbers of {@code array}, each after {@code prefix}, separated by spaces. */

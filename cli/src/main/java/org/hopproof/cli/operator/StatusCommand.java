@@ -120,10 +120,12 @@ public final class StatusCommand implements Callable<Integer> {
                         log.syncAgeMs() == null ? "never synced" : "synced " + log.syncAgeMs() + " ms ago"));
         output.println("network:    " + network.receivedQuestions() + " questions received");
         output.println("sealing:    " + describeSealing(network.sealing()));
-        output.println(
-                "leaks:      " + network.leakCount() + " routes in " + network.openIncidentCount() + " incidents"
+        output.println("leaks:      " + network.leakCount() + " routes in " + network.openIncidentCount() + " incidents"
                 + (network.heldLeakCount() > 0 ? "; " + network.heldLeakCount() + " routes are only held" : "")
-                + (network.unknownIncidentCount() > 0 ? "; routers may still use the routes of " + network.unknownIncidentCount() + " unknown incidents" : ""));
+                + (network.unknownIncidentCount() > 0
+                        ? "; routers may still use the routes of " + network.unknownIncidentCount()
+                                + " unknown incidents"
+                        : ""));
         output.println("ASPA:       " + host.aspa().state().getLabel() + ", "
                 + host.aspa().recordCount() + " records in use");
         output.println("host:       %d networks, %d of %d hosts connected, %d watched routes"

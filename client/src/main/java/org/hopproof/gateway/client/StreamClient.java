@@ -109,7 +109,8 @@ public final class StreamClient {
         channel = connected.channel();
         ticker = eventLoop.scheduleWithFixedDelay(
                 TaskGuard.guardTask(this::advanceTick), TICK_MILLIS, TICK_MILLIS, TimeUnit.MILLISECONDS);
-        Frames.writeGreeting(getOutput(), Frames.HELLO, acceptsStaleMark ? Frames.VERSION : Frames.STALE_MARK_VERSION - 1);
+        Frames.writeGreeting(
+                getOutput(), Frames.HELLO, acceptsStaleMark ? Frames.VERSION : Frames.STALE_MARK_VERSION - 1);
         connected.addListener(future -> {
             if (!future.isSuccess()) {
                 disconnect(future.cause());

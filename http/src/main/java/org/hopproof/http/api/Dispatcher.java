@@ -50,7 +50,8 @@ final class Dispatcher {
     private static final Pattern BEARER = Pattern.compile("(?i)Bearer +(\\S+)");
 
     /** Operations that disclose nothing private without the log, and so accept a credential that it has not confirmed. */
-    private static final Set<String> LOG_INDEPENDENT_PATHS = Set.of("/status", "/metrics", "status", "verify", "batch", "enforcement/release");
+    private static final Set<String> LOG_INDEPENDENT_PATHS =
+            Set.of("/status", "/metrics", "status", "verify", "batch", "enforcement/release");
 
     private final Host host;
     private final OriginGuard guard;

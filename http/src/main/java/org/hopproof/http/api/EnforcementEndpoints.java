@@ -1,8 +1,10 @@
 package org.hopproof.http.api;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -11,6 +13,7 @@ import java.util.concurrent.TimeUnit;
 import org.hopproof.core.BadInputException;
 import org.hopproof.core.Labels;
 import org.hopproof.core.path.Asn;
+import org.hopproof.leaks.LeakTracker;
 import org.hopproof.node.Host;
 import org.hopproof.prover.SettingsCoordinator;
 import org.hopproof.prover.replication.Partner;
@@ -25,11 +28,12 @@ import org.hopproof.router.enforcement.RouterEnforcement;
 import org.jspecify.annotations.Nullable;
 
 /** The mode, the exemptions and the limit of a network's BGP sessions, and the routes that they reject. Thread-safe. */
-record EnforcementEndpoints(Host host, Enforcement enforcement) {
+record EnforcementEndpoints(Host host, Enforcement enforcement, LeakTracker leaks) {
     static final String LOST_SETTINGS_MESSAGE = "the enforcement settings may lack a change, as after an old disk or"
             + " backup or in a partition, so no route is rejected; check 'hopproof enforcement show --allow-outdated',"
             + " then run 'hopproof enforcement mode'";
 
+    private static final long MATCH_TIMEOUT_SECONDS = 2;
     private static final int DEFAULT_LIMIT = 100;
     private static final int MAX_LIMIT = 5000;
     private static final long REPLICATION_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
@@ -38,6 +42,7 @@ record EnforcementEndpoints(Host host, Enforcement enforcement) {
     /**
      * @param replicated whether every other host of the network has saved these settings
      * @param mayBeOutdated whether the settings are lost; {@code mode} is then the fallback, not one that was set
+     * @param exemptionMatches present after the addition of an exemption: whether it covers a leak or a malformed route now
      */
     record Report(
             long asn,
@@ -47,7 +52,10 @@ record EnforcementEndpoints(Host host, Enforcement enforcement) {
             List<Exemption> exemptions,
             boolean replicated,
             boolean mayBeOutdated,
-            List<RouterEnforcement> routers) {}
+            List<RouterEnforcement> routers,
+
+            @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
+            Boolean exemptionMatches) {}
 
     record RoutePage(List<RejectedRoute> routes, @Nullable String nextCursor) {}
 
@@ -74,10 +82,7 @@ record EnforcementEndpoints(Host host, Enforcement enforcement) {
                         HttpMethod.DELETE,
                         "enforcement/limit",
                         (asn, request) -> enforcement.setMaxUnroutedPrefixes(asn, null)),
-                createChange(
-                        HttpMethod.POST,
-                        "enforcement/exemptions",
-                        (asn, request) -> enforcement.addExemption(asn, request.readBody(Exemption.Request.class))),
+                new Endpoint(HttpMethod.POST, "enforcement/exemptions", Access.OPERATOR, this::addExemption),
                 createChange(HttpMethod.DELETE, "enforcement/exemptions", this::removeExemption, "id"));
     }
 
@@ -95,7 +100,7 @@ record EnforcementEndpoints(Host host, Enforcement enforcement) {
                 .getSettingsCoordinator()
                 .fetchSettings(request.getNode().getProver())
                 .thenComposeAsync(unused -> {
-                    Report report = createReport(request.getNode().getAsn());
+                    Report report = createReport(request.getNode().getAsn(), null);
                     if (report.mayBeOutdated() && !isOutdatedAllowed) {
                         return CompletableFuture.failedFuture(
                                 new ApiException(HttpResponseStatus.SERVICE_UNAVAILABLE, LOST_SETTINGS_MESSAGE));
@@ -104,34 +109,61 @@ record EnforcementEndpoints(Host host, Enforcement enforcement) {
                 });
     }
 
-    /** Returns an endpoint that responds once {@code change} is saved, in effect, and on the standbys that answer. */
     private Endpoint createChange(HttpMethod method, String path, Change change, String... parameterNames) {
         return new Endpoint(method, path, Access.OPERATOR, request -> {
             request.getQuery().checkNames(parameterNames);
-            int asn = request.getNode().getAsn();
-            SettingsCoordinator coordinator = host.getProvers().getSettingsCoordinator();
-            coordinator.prepareChange(request.getNode().getProver());
-            try {
-                change.apply(asn, request);
-            } catch (IOException e) {
-                throw new ApiException(
-                        HttpResponseStatus.SERVICE_UNAVAILABLE,
-                        "cannot save the enforcement settings: " + e.getMessage() + "; the change is not in effect");
-            }
-            long startNanos = host.getClock().getMonotonicNanos();
-            return CompletableFuture.allOf(enforcement.whenApplied(asn), coordinator.whenLogged())
-                    .thenComposeAsync(unused -> reportWhenReplicated(asn, startNanos));
+            return applyChange(request, change)
+                    .thenApply(unused -> createReport(request.getNode().getAsn(), null));
         });
     }
 
-    private CompletableFuture<Report> reportWhenReplicated(int asn, long startNanos) {
+    /** Completes once {@code change} is saved, in effect, and on the standbys that answer. */
+    private CompletableFuture<Void> applyChange(ApiRequest request, Change change) throws ApiException {
+        int asn = request.getNode().getAsn();
+        SettingsCoordinator coordinator = host.getProvers().getSettingsCoordinator();
+        coordinator.prepareChange(request.getNode().getProver());
+        try {
+            change.apply(asn, request);
+        } catch (IOException e) {
+            throw new ApiException(
+                    HttpResponseStatus.SERVICE_UNAVAILABLE,
+                    "cannot save the enforcement settings: " + e.getMessage() + "; the change is not in effect");
+        }
+        long startNanos = host.getClock().getMonotonicNanos();
+        return CompletableFuture.allOf(enforcement.whenApplied(asn), coordinator.whenLogged())
+                .thenComposeAsync(unused -> whenReplicated(asn, startNanos));
+    }
+
+    private CompletableFuture<Void> whenReplicated(int asn, long startNanos) {
         long elapsedNanos = host.getClock().getMonotonicNanos() - startNanos;
         if (elapsedNanos < REPLICATION_TIMEOUT_NANOS
                 && findUnconfirmedPartners(asn).stream().anyMatch(partner -> partner.isAwaited(elapsedNanos))) {
-            return CompletableFuture.supplyAsync(() -> reportWhenReplicated(asn, startNanos), REPLICATION_POLL)
-                    .thenCompose(report -> report);
+            return CompletableFuture.supplyAsync(() -> whenReplicated(asn, startNanos), REPLICATION_POLL)
+                    .thenCompose(completion -> completion);
         }
-        return CompletableFuture.completedFuture(createReport(asn));
+        return CompletableFuture.completedFuture(null);
+    }
+
+    private CompletableFuture<Report> addExemption(ApiRequest request) throws ApiException {
+        request.getQuery().checkNames();
+        int asn = request.getNode().getAsn();
+        List<Exemption> added = new ArrayList<>();
+        return applyChange(
+                        request,
+                        (unusedAsn, unusedRequest) ->
+                                added.add(enforcement.addExemption(asn, request.readBody(Exemption.Request.class))))
+                .thenCompose(unused -> hasExemptRoute(asn, new EnforcementRules(Mode.ENFORCE, Map.of(), 0, added))
+                        .completeOnTimeout(null, MATCH_TIMEOUT_SECONDS, TimeUnit.SECONDS))
+                .thenApplyAsync(hasMatch -> createReport(asn, hasMatch));
+    }
+
+    /** The routers also have malformed routes, and the tracker also those of other sessions. It may wait for its disk. */
+    private CompletableFuture<Boolean> hasExemptRoute(int asn, EnforcementRules rules) {
+        return enforcement.getRouters(asn).stream()
+                .map(router -> router.hasExemptRoute(rules))
+                .reduce(
+                        leaks.hasExemptRoute(asn, rules),
+                        (first, second) -> first.thenCombine(second, Boolean::logicalOr));
     }
 
     List<Partner> findUnconfirmedPartners(int asn) {
@@ -146,7 +178,7 @@ record EnforcementEndpoints(Host host, Enforcement enforcement) {
                 .toList();
     }
 
-    private Report createReport(int asn) {
+    private Report createReport(int asn, @Nullable Boolean exemptionMatches) {
         boolean isLost = enforcement.getSettings().isLost(asn);
         EnforcementRules rules = enforcement.readRules(asn, isLost);
         return new Report(
@@ -157,7 +189,8 @@ record EnforcementEndpoints(Host host, Enforcement enforcement) {
                 rules.getExemptions(),
                 findUnconfirmedPartners(asn).isEmpty(),
                 isLost,
-                getRouterStatuses(asn));
+                getRouterStatuses(asn),
+                exemptionMatches);
     }
 
     private void setMode(int asn, ApiRequest request) throws IOException {

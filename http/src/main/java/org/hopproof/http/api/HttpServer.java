@@ -35,12 +35,14 @@ public final class HttpServer implements AutoCloseable {
         security = new ListenerSecurity(settings, host.getIdentity());
         dispatcher = new Dispatcher(host, new OriginGuard(settings), workers);
         new VerdictEndpoints(host, services.leaks(), workers).addTo(dispatcher);
-        new LeakEndpoints(services.leaks()).addTo(dispatcher);
+        new LeakEndpoints(services.leaks(), services.enforcement()).addTo(dispatcher);
         new StatusEndpoints(host, services, new PolicyMonitor(host, services), eventLoops, security.isTlsOnly())
                 .addTo(dispatcher);
         BudgetEndpoints.createEndpoints().forEach(dispatcher::addEndpoint);
         CommitmentEndpoints.createEndpoints().forEach(dispatcher::addEndpoint);
-        new EnforcementEndpoints(host, services.enforcement()).createEndpoints().forEach(dispatcher::addEndpoint);
+        new EnforcementEndpoints(host, services.enforcement(), services.leaks())
+                .createEndpoints()
+                .forEach(dispatcher::addEndpoint);
         new PolicyEndpoints(services).createEndpoints().forEach(dispatcher::addEndpoint);
         addResource("/", "index.html", "text/html");
         addResource("/page.css", "page.css", "text/css");

@@ -11,6 +11,7 @@ import org.hopproof.leaks.Prefix;
 import org.hopproof.leaks.RoutePage;
 import org.hopproof.node.Node;
 import org.hopproof.prover.store.Access;
+import org.hopproof.router.enforcement.Enforcement;
 import org.jspecify.annotations.Nullable;
 
 /** The watched routes that leak, their incidents and their events. Thread-safe. */
@@ -20,9 +21,11 @@ final class LeakEndpoints {
     private static final int MAX_INCIDENT_LIMIT = 1000;
 
     private final LeakTracker tracker;
+    private final Enforcement enforcement;
     private final StreamLimit eventStreams = new StreamLimit(16, "event streams");
 
-    LeakEndpoints(LeakTracker tracker) {
+    LeakEndpoints(LeakTracker tracker, Enforcement enforcement) {
+        this.enforcement = enforcement;
         this.tracker = tracker;
     }
 
@@ -34,7 +37,9 @@ final class LeakEndpoints {
 
     private CompletableFuture<RoutePage> listRoutes(ApiRequest request) {
         request.getQuery().checkNames("incident", "leaker", "neighbor", "prefix", "cursor", "limit");
-        return tracker.listRoutes(request.getNode().getAsn(), parseQuery(request.getQuery(), MAX_ROUTE_LIMIT));
+        int asn = request.getNode().getAsn();
+        return tracker.listRoutes(asn, parseQuery(request.getQuery(), MAX_ROUTE_LIMIT))
+                .thenComposeAsync(page -> page.addActions(enforcement.getRouters(asn)));
     }
 
     private CompletableFuture<IncidentPage> listIncidents(ApiRequest request) {

@@ -141,12 +141,18 @@ final class Metrics {
                 "leaked_routes",
                 "Watched routes with a proven or held leak.",
                 leaks.current().routeCount());
-        series.addGauge("leak_held_routes", "Those that are only held, while the log is stale.", leaks.current().heldRouteCount());
+        series.addGauge(
+                "leak_held_routes",
+                "Those that are only held, while the log is stale.",
+                leaks.current().heldRouteCount());
         series.addGauge(
                 "leak_incidents",
                 "Incidents that have not ended.",
                 leaks.current().openIncidentCount());
-        series.addGauge("unknown_leak_incidents", "Those without a listed route, which a router may still use.", leaks.current().unknownIncidentCount());
+        series.addGauge(
+                "unknown_leak_incidents",
+                "Those without a listed route, which a router may still use.",
+                leaks.current().unknownIncidentCount());
         series.addCounter("leak_incidents_started", "New incidents.", leaks.startedIncidentCount());
         series.addCounter(
                 "webhook_failures", "Webhook notifications that failed permanently.", leaks.failedNotificationCount());

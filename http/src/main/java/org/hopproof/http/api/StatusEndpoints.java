@@ -98,7 +98,7 @@ record StatusEndpoints(
                 .filter(router -> router.firstAsMismatchCount() > 0)
                 .forEach(router -> warnings.add(router.firstAsMismatchCount() + " updates from the router at "
                         + router.address() + " got no verdict, because their first AS is not the peer; see the log"));
-        EnforcementEndpoints enforcement = new EnforcementEndpoints(host, services.enforcement());
+        EnforcementEndpoints enforcement = new EnforcementEndpoints(host, services.enforcement(), services.leaks());
         int ownAsn = request.getNode().getAsn();
         warnings.addAll(new EnforcementHealth(enforcement.getRouterStatuses(ownAsn))
                 .findWarnings(enforcement.findUnconfirmedPartners(ownAsn)));

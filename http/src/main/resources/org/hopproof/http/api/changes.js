@@ -10,6 +10,8 @@ import { formatSentence, getElement, setText } from "./dom.js";
  * @property {string} action such as "Blocking AS64500"
  * @property {(report: Report) => string | null} describeEffect returns null unless `report` shows the change
  * @property {string} [failure] why the node has not acknowledged it
+ * @property {boolean} [hasNoResponse] whether that is because the request or its response was lost
+ * @property {boolean} [isMissing] whether the node has responded since, without the change
  */
 
 /**
@@ -38,8 +40,8 @@ export class ChangeTracker {
   }
 
   renderPendingChanges() {
-    const lines = [...this.pendingChanges.values()].map(({ action, failure }) =>
-      failure ? `${action} is not acknowledged, and may still take effect. ${failure}` : `${action} is pending…`,
+    const lines = [...this.pendingChanges.values()].map(({ action, failure, isMissing }) =>
+      isMissing ? `${action} has not taken effect; repeat it.` : failure ? `${action} is not acknowledged, and may still take effect. ${failure}` : `${action} is pending…`,
     );
     this.setLine("pending", lines.join("\n"));
   }
@@ -56,11 +58,13 @@ export class ChangeTracker {
   /** Updates `report`, unless the response may predate an acknowledged change. @param {Session} session */
   async pollReport(session) {
     const revision = this.revision;
+    const unansweredChanges = [...this.pendingChanges.values()].filter((change) => change.hasNoResponse);
     const report = await requestNetwork(session, this.name);
     if (revision !== this.revision) {
       return;
     }
     this.report = report;
+    unansweredChanges.forEach((change) => (change.isMissing = true));
     const effects = [];
     for (const change of this.pendingChanges.values()) {
       const effect = change.failure && change.describeEffect(report);
@@ -71,12 +75,18 @@ export class ChangeTracker {
     }
     if (effects.length > 0) {
       this.setLine("notice", effects.join(" "));
-      this.renderPendingChanges();
     }
+    this.renderPendingChanges();
+  }
+
+  /** @param {string} key */
+  isInProgress(key) {
+    return this.pendingChanges.has(key) && !this.pendingChanges.get(key)?.failure;
   }
 
   /** Returns whether the node acknowledged `change`. @param {Change<Report>} change @param {Promise<Report>} response */
   async trackChange(change, response) {
+    const failedChanges = [...this.pendingChanges.values()].filter(({ failure }) => failure);
     this.pendingChanges.set(change.key, change);
     this.renderPendingChanges();
     this.setLine("notice", "");
@@ -86,7 +96,8 @@ export class ChangeTracker {
       return false;
     }
     if (result.status === "fulfilled") {
-      this.pendingChanges.delete(change.key);
+      // The report shows what has become of the changes that failed earlier.
+      [change, ...failedChanges.filter((failed) => this.pendingChanges.get(failed.key) === failed)].forEach(({ key }) => this.pendingChanges.delete(key));
       this.report = result.value;
       this.revision++;
       this.setLine("notice", change.describeEffect(result.value) ?? "");
@@ -95,6 +106,7 @@ export class ChangeTracker {
       this.setLine("error", formatSentence(getMessage(result.reason)));
     } else {
       change.failure = formatSentence(getMessage(result.reason));
+      change.hasNoResponse = result.reason instanceof RequestError && result.reason.status === 0;
     }
     this.renderPendingChanges();
     return result.status === "fulfilled";

@@ -6,10 +6,7 @@ import { appendElement, createParameters, formatLabel, formatTime, getElement, r
 
 /** @typedef {{address: string, mode: string, leak_count: number, exempt_count: number, unrouted_prefix_count: number}} RouterCounts */
 /** @typedef {Record<string, any>} Exemption */
-/** @typedef {{mode: string, exemptions: Exemption[], routers: RouterCounts[]}} Enforcement */
-
-/** @type {Record<string, number>} */
-const UNIT_SECONDS = { s: 1, m: 60, h: 3600, d: 86400 };
+/** @typedef {{mode: string, exemptions: Exemption[], routers: RouterCounts[], exemption_matches?: boolean}} Enforcement */
 
 /** @type {ChangeTracker<Enforcement>} */
 const tracker = new ChangeTracker("enforcement");
@@ -65,13 +62,8 @@ function removeExemption(exemption) {
   sendChange({ key: exemption.id, action: `Removing ${name}`, describeEffect }, "DELETE", `exemptions?id=${exemption.id}`);
 }
 
-/** Converts a duration, or a UTC time as this page prints it, to RFC 3339. The node checks the result. @param {string} text */
-function convertExpiry(text) {
-  const [, count, unit] = /^(\d{1,7}) ?([smhd])$/.exec(text) ?? [];
-  return unit
-    ? new Date(Date.now() + 1000 * Number(count) * UNIT_SECONDS[unit]).toISOString()
-    : text.replace(/^(\d{4}-\d\d-\d\d) (\d\d:\d\d(?::\d\d)?)(?: UTC)?$/, "$1T$2Z");
-}
+/** Converts a UTC time as this page prints it to RFC 3339. The node reads all other forms. @param {string} text */
+const convertExpiry = (text) => text.replace(/^(\d{4}-\d\d-\d\d) (\d\d:\d\d(?::\d\d)?)(?: UTC)?$/, "$1T$2Z");
 
 /** @param {Exemption} added @param {Exemption | undefined} replaced */
 function describeAddition(added, replaced) {
@@ -82,21 +74,28 @@ function describeAddition(added, replaced) {
   ].filter(Boolean).join(" ");
 }
 
-/** Extends the notice if only more specific prefixes than `prefix` leak. @param {Session} current @param {string} prefix */
-async function warnOfUnmatchedPrefix(current, prefix) {
+/** Extends the notice, and names a more specific prefix that leaks. @param {Session} current @param {Exemption} exemption */
+async function warnOfUnmatchedExemption(current, { prefix }) {
   const notice = getElement("enforcement-notice");
-  const text = notice.textContent;
+  const text = `${notice.textContent} It matches no route that leaks now`;
+  setText(notice, `${text}.`);
   // Routes are sorted by prefix, so one of exactly this prefix comes first. The notice is true without this addition.
-  const page = await requestNetwork(current, `leaks?${createParameters({ prefix, limit: 1 })}`).catch(() => null);
+  const page = prefix && (await requestNetwork(current, `leaks?${createParameters({ prefix, limit: 1 })}`).catch(() => null));
   const leakedPrefix = page?.routes[0]?.prefix;
-  if (leakedPrefix && leakedPrefix !== prefix && notice.textContent === text) {
-    setText(notice, `${text} It matches no route that leaks now, so not ${leakedPrefix}.`);
+  if (leakedPrefix && leakedPrefix !== prefix && notice.textContent === `${text}.`) {
+    setText(notice, `${text}, so not ${leakedPrefix}.`);
   }
 }
 
+const readForm = () => Object.fromEntries([...new FormData(form)].map(([name, value]) => [name, String(value).trim()]).filter(([, value]) => value));
+
 async function addExemption() {
-  const body = Object.fromEntries([...new FormData(form)].map(([name, value]) => [name, String(value).trim()]).filter(([, value]) => value));
+  const body = readForm();
   const key = JSON.stringify(body);
+  // A second Enter finds the request in progress, or the form emptied by its confirmation.
+  if (tracker.isInProgress(key) || (Object.keys(body).length === 0 && getElement("enforcement-notice").textContent)) {
+    return;
+  }
   body.expires &&= convertExpiry(body.expires);
   const previous = new Map(tracker.report?.exemptions.map((exemption) => [exemption.id, exemption]));
   /** @param {Enforcement | null} report */
@@ -108,12 +107,15 @@ async function addExemption() {
     return added ? describeAddition(added, previous.get(added.id)) : null;
   };
   if (await sendChange({ key, action: `Adding the exemption "${body.comment ?? ""}"`, describeEffect }, "POST", "exemptions", body)) {
-    form.reset();
+    if (JSON.stringify(readForm()) === key) {
+      form.reset();
+    }
     const added = findAdded(tracker.report);
     if (added === undefined) {
       tracker.setLine("notice", "This exemption already exists.");
-    } else if (added.prefix && session !== null) {
-      await warnOfUnmatchedPrefix(session, added.prefix);
+    }
+    if (tracker.report?.exemption_matches === false && session !== null) {
+      await warnOfUnmatchedExemption(session, added ?? body);
     }
   }
 }

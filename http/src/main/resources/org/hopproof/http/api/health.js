@@ -20,10 +20,13 @@ export function renderAlerts(source, sourceAlerts) {
 const isSyncLate = (log) => log.usable && (log.sync_age_ms ?? 0) > LATE_SYNC_MILLIS;
 
 /** @param {HostStatus} host @param {NetworkStatus} network @returns {RouteVisibility} */
-export function findRouteVisibility({ log, transport }, { routers }) {
+export function findRouteVisibility({ log, transport }, { routers, unknown_incident_count }) {
   const cause = !log.usable ? "the log" : transport.relays.some((relay) => relay.is_connected) ? "" : "a relay";
+  const downAddresses = [...new Set(routers.filter((router) => !router.is_established).map((router) => router.address))];
+  const lostLeaks = unknown_incident_count > 0 ? "routers may still use the routes of the unknown incidents" : "";
   return {
     limitation: cause && `without ${cause}, routers may use leaks that the node cannot prove`,
+    sessionLimitation: downAddresses.length > 0 ? `without a session, ${downAddresses.join(" and ")} may use leaks that the node cannot see` : lostLeaks,
     downBgpAddresses: routers.filter((router) => router.protocol === "bgp" && !router.is_established).map((router) => router.address),
   };
 }

@@ -11,6 +11,17 @@ const INCIDENT_PAGE_SIZE = 10;
 const ROUTE_PAGE_SIZE = 50;
 const FILTER_NAMES = ["incident", "leaker", "neighbor", "prefix", "state"];
 
+/** The label and the class of each state. */
+const INCIDENT_STATES = {
+  leaking: ["leaking", "invalid"],
+  held: ["held without a proof", "unknown"],
+  unknown: ["unproven now, may still leak", "unknown"],
+  ended: ["ended", "muted"],
+};
+
+/** @type {Record<string, string>} */
+const ACTION_LABELS = { rejected: "rejected", would_reject: "in use: only reported", exempt: "in use: exempt", over_limit: "in use: over the limit" };
+
 /** The position in a paged listing, and its two buttons. */
 class Pager {
   /** @type {string | null} */
@@ -69,6 +80,9 @@ let lists = null;
 /** Why the node may miss leaks, "" if it can verify routes, or null before its first status. @type {string | null} */
 let limitation = null;
 
+/** Why the node may miss the leaks of some routers, or "". */
+let sessionLimitation = "";
+
 /** @param {Element} parent @param {Route} route */
 function appendPathLink(parent, route) {
   const fields = createRouteFields(route);
@@ -89,7 +103,10 @@ function createIncident(incident) {
   const summary = appendElement(details, "summary");
   const link = incident.leaker === 0 ? "Further links" : `AS${incident.leaker} to AS${incident.receiver}`;
   const fragment = createParameters({ as: session?.asn, incident: incident.id });
-  appendElement(summary, "a", `Incident ${incident.id}`, "incident-id").setAttribute("href", `#${fragment}`);
+  const anchor = appendElement(summary, "a", `Incident ${incident.id}`, "incident-id");
+  anchor.setAttribute("href", `#${fragment}`);
+  anchor.onclick = () => details.setAttribute("open", "");
+  details.toggleAttribute("open", Number(readView().incident) === incident.id);
   appendElement(summary, "strong", link);
   ["state", "prefixes", "neighbors muted", "period muted"].forEach((className) => appendElement(summary, "span", "", className));
   appendElement(details, "div", "", "evidence");
@@ -111,12 +128,11 @@ async function downloadIncident(incident, status) {
 function updateIncident(item, incident) {
   const { start, end, prefix_count, peak_prefix_count, neighbors, example } = incident;
   const state = getChild(item, ".state");
-  // An incident also ends when its proof lapses.
-  const [label, className] = end === null ? ["leaking", "invalid"] : limitation === "" ? ["ended", "muted"] : ["unproven now, may still leak", "unknown"];
+  const [label, className] = INCIDENT_STATES[incident.state];
   setText(state, label);
   state.className = `state ${className}`;
   const peak = prefix_count < peak_prefix_count ? `, at most ${formatCount(peak_prefix_count)}` : "";
-  setText(getChild(item, ".prefixes"), end === null ? formatAmount(prefix_count, "prefix", "prefixes") + peak : formatAmount(peak_prefix_count, "prefix", "prefixes"));
+  setText(getChild(item, ".prefixes"), prefix_count > 0 ? formatAmount(prefix_count, "prefix", "prefixes") + peak : formatAmount(peak_prefix_count, "prefix", "prefixes"));
   setText(getChild(item, ".neighbors"), `received from ${formatAsns(neighbors)}`);
   setText(getChild(item, ".period"), end === null ? `since ${formatTime(start)} UTC` : `${formatTime(start)} to ${formatTime(end)} UTC`);
   getChild(item, "button").onclick = () => downloadIncident(incident, getChild(item, ".hint"));
@@ -140,9 +156,17 @@ function createRouteRow(route) {
   appendElement(row, "td", route.prefix ?? "-");
   appendPathLink(appendElement(row, "td"), route);
   appendElement(row, "td", route.leaker ? `AS${route.leaker}` : "-", "invalid");
+  appendElement(row, "td", "", "action");
   appendElement(row, "td", route.session, "muted");
   appendElement(row, "td", formatTime(route.since), "muted");
   return row;
+}
+
+/** Only a BGP session has an action. @param {HTMLElement} row @param {LeakedRoute} route */
+function updateRouteRow(row, { action, leak_held }) {
+  const cell = getChild(row, ".action");
+  setText(cell, (action ? ACTION_LABELS[action] : "reported") + (leak_held ? ", held" : ""));
+  cell.className = `action ${action === "rejected" ? "valid" : "unknown"}`;
 }
 
 /** @param {string} id @param {number} itemCount @param {string} emptyText */
@@ -153,13 +177,13 @@ function renderPlaceholder(id, itemCount, emptyText) {
 
 function renderLeaks() {
   const { incidents = [], routes = [] } = (limitation !== null && lists) || {};
-  renderPlaceholder("no-incidents", incidents.length, "No incident.");
+  renderPlaceholder("no-incidents", incidents.length, sessionLimitation ? `No incident, but ${sessionLimitation}.` : "No incident.");
   renderList(getElement("incidents"), incidents, (incident) => `${incident.id} ${incident.start}`, createIncident, updateIncident);
-  renderPlaceholder("no-routes", routes.length, "None.");
+  renderPlaceholder("no-routes", routes.length, sessionLimitation ? `Unknown: ${sessionLimitation}.` : "None.");
   getElement("routes").hidden = routes.length === 0;
   /** @param {LeakedRoute} route */
   const getKey = (route) => [route.incident, route.prefix, route.session, route.as_path, route.since].join(" ");
-  renderList(getChild(getElement("routes"), "tbody"), routes, getKey, createRouteRow);
+  renderList(getChild(getElement("routes"), "tbody"), routes, getKey, createRouteRow, updateRouteRow);
 }
 
 /** Marks the filter's input that `message` names. @param {string} message */
@@ -206,8 +230,16 @@ export async function refreshLeaks() {
 /** @param {NetworkStatus} network @param {RouteVisibility} visibility */
 export function renderLeakStatus(network, visibility) {
   limitation = visibility.limitation;
-  const counts = `${formatCount(network.open_incident_count)} open, ${formatAmount(network.leak_count, "route")}`;
-  setText(getElement("leak-counts"), limitation ? `${counts} proven; ${limitation}` : counts);
+  sessionLimitation = visibility.sessionLimitation;
+  const { open_incident_count, unknown_incident_count, leak_count, held_leak_count } = network;
+  const clauses = [
+    `${formatCount(open_incident_count - unknown_incident_count)} active, ${formatAmount(leak_count, "route")}`,
+    held_leak_count > 0 ? `${formatCount(held_leak_count)} held` : "",
+    unknown_incident_count > 0 ? formatAmount(unknown_incident_count, "unknown incident") : "",
+    limitation || sessionLimitation,
+  ];
+  setText(getElement("leak-counts"), clauses.filter(Boolean).join("; "));
+  getElement("release-holds").hidden = held_leak_count === 0 || session?.access !== "operator";
   renderLeaks();
 }
 
@@ -216,7 +248,8 @@ export function resetLeaks(newSession) {
   session = newSession;
   filterKey = null;
   limitation = null;
-  setText(getElement("leak-counts"), "");
+  ["leak-counts", "release-status"].forEach((id) => setText(getElement(id), ""));
+  getElement("release-holds").hidden = true;
 }
 
 /** Shows the lists with the filter and the pages of the view. An unchanged filter leaves its form as it is. */
@@ -243,5 +276,19 @@ function applyFilter(event, getValue) {
   pushView({ ...filter, [incidentPager.fieldName]: null, [routePager.fieldName]: null });
 }
 
+async function releaseHolds() {
+  const current = session;
+  if (current !== null && confirm("Let the routers of this host use the held leaks again?")) {
+    const outcome = await requestNetwork(current, "enforcement/release", "").then(
+      ({ released_count }) => `released ${formatAmount(released_count, "held route")} at this host`,
+      (error) => `the release is not acknowledged: ${getMessage(error)}`,
+    );
+    if (current === session) {
+      setText(getElement("release-status"), formatSentence(outcome));
+    }
+  }
+}
+
+getElement("release-holds").addEventListener("click", releaseHolds);
 getElement("filter-form").addEventListener("reset", (event) => applyFilter(event, () => ""));
 getElement("filter-form").addEventListener("submit", (event) => applyFilter(event, (name) => getInput(`filter-${name}`).value.trim()));

@@ -492,7 +492,7 @@ components:
         neighbor: {type: integer, nullable: true}
         leaker: {type: integer, nullable: true}
         comment: {type: string, maxLength: 500}
-        expires: {type: string, format: date-time, nullable: true}
+        expires: {type: string, nullable: true, description: "An RFC 3339 time; in a request also a duration, such as 36h, 7d or 2w"}
     Enforcement:
       type: object
       properties:
@@ -504,6 +504,7 @@ components:
         replicated: {type: boolean}
         may_be_outdated: {type: boolean, description: The settings may lack a change. The mode is then report_only whatever was set}
         routers: {type: array, items: {$ref: "#/components/schemas/RouterEnforcement"}}
+        exemption_matches: {type: boolean, description: "After an addition, whether it covers a leak or a malformed route now"}
     RouterEnforcement:
       type: object
       properties:
@@ -631,6 +632,8 @@ components:
             incident: {type: integer, format: int64}
             since: {type: string, format: date-time}
             session: {type: string, description: The router session or stream client that announced the route}
+            action: {type: string, enum: [rejected, would_reject, exempt, over_limit], description: In the listing of a BGP router's route}
+            exemption: {type: string, nullable: true}
             neighbor: {$ref: "#/components/schemas/Asn"}
     Incident:
       type: object

@@ -5,8 +5,8 @@ interface Session { asn: number; access?: string; credential: string }
 /** The values of the verify form. */
 interface Submission { id: string; text: string; role: string }
 
-/** What keeps the node from seeing leaks. `limitation` is a clause, or "" if it can verify routes. */
-interface RouteVisibility { limitation: string; downBgpAddresses: string[] }
+/** What keeps the node from seeing leaks. `limitation` is about the node and `sessionLimitation` about its routers: a clause, or "". */
+interface RouteVisibility { limitation: string; sessionLimitation: string; downBgpAddresses: string[] }
 
 /** A line of a card: its name, its value, and the class that colors the value. */
 type Row = [string, string, string?];
@@ -32,7 +32,7 @@ interface Result extends Route {
 
 interface Route { prefix?: string; as_path: number[]; neighbor_role?: string; neighbor_asn?: number }
 
-interface LeakedRoute extends Route { incident: number; session: string; since: string; leaker?: number }
+interface LeakedRoute extends Route { incident: number; session: string; since: string; leaker?: number; leak_held: boolean; action?: string }
 
 interface Incident {
   id: number;
@@ -40,6 +40,7 @@ interface Incident {
   receiver: number;
   start: string;
   end: string | null;
+  state: "leaking" | "held" | "unknown" | "ended";
   prefix_count: number;
   peak_prefix_count: number;
   neighbors: number[];
@@ -68,7 +69,9 @@ interface NetworkStatus {
   warnings: string[];
   received_questions: number;
   leak_count: number;
+  held_leak_count: number;
   open_incident_count: number;
+  unknown_incident_count: number;
   routers: { protocol: string; address: string; is_established: boolean; route_count: number }[];
   hosts: { address: string; is_local: boolean; is_committer: boolean; is_reachable: boolean; is_current: boolean }[];
 }

@@ -7,7 +7,7 @@ import { drawRamps } from "./ramps.js";
 import { saveSubmission } from "./session.js";
 import { createRouteFields, pushView, readSubmission, readView, replaceView } from "./view.js";
 
-/** @typedef {{session: Session, text: string, role: string, shownResult?: string, isPending?: boolean}} Lookup */
+/** @typedef {{session: Session, text: string, role: string, isLinked: boolean, shownResult?: string, isPending?: boolean}} Lookup */
 
 /** The lookup of the form's present values; an edit ends it. @type {Lookup | null} */
 let lookup = null;
@@ -28,7 +28,10 @@ function describeMissingAnswers({ unanswered, non_members, advice }) {
 }
 
 /** @param {Lookup} current @param {Result} result */
-function describeIgnoredRole({ role }, { neighbor_role }) {
+function describeRole({ role, isLinked }, { neighbor_role }) {
+  if (isLinked && neighbor_role) {
+    return `Verified with the route's role, ${formatLabel(neighbor_role)}. `;
+  }
   return role && neighbor_role && role !== neighbor_role ? `The text states the role ${formatLabel(neighbor_role)}, so the selected role is ignored. ` : "";
 }
 
@@ -63,7 +66,7 @@ function renderResult(current, result) {
   setText(getElement("verdict"), isUnknownLeak ? `leak proven (${result.verdict}${reason})` : result.verdict + reason);
   getElement("verdict").className = result.leak_proven ? "invalid" : result.verdict;
   setText(getElement("explanation"), formatSentence(result.explanation));
-  setText(getElement("advice"), describeIgnoredRole(current, result) + describeMissingAnswers(result));
+  setText(getElement("advice"), describeRole(current, result) + describeMissingAnswers(result));
   setText(getElement("budget-warning"), describeBudgetUse(result, current.session.asn));
   const fields = createRouteFields(result);
   const isShareable = result.as_path.every(Number.isInteger);
@@ -109,12 +112,12 @@ function setLookup(current) {
 }
 
 /**
- * Returns the form's values for the route of the address. Its role and neighbor go into the text, so that they end with
- * it: the select holds only what the user chose.
+ * Returns the form's values for the route of the address. Its role and neighbor go only into the request, so that they end
+ * with an edit: the select holds only what the user chose.
  */
 function formatLinkedRoute() {
   const { path = "", role, neighbor_asn } = readView();
-  return { text: path && (role || neighbor_asn) ? JSON.stringify({ as_path: path, neighbor_role: role, neighbor_asn }) : path, role: "" };
+  return { text: path, role: "", request: role || neighbor_asn ? JSON.stringify({ as_path: path, neighbor_role: role, neighbor_asn }) : undefined };
 }
 
 /** Discards all that belongs to the previous session. */
@@ -125,13 +128,14 @@ export function resetLookup() {
 
 /** Verifies the route of the view if it has changed, and scrolls to the result. @param {Session | null} session */
 export async function showLookup(session) {
+  /** @type {{text: string, role: string, request?: string}} */
   const values = session === null ? { text: "", role: "" } : (readSubmission() ?? formatLinkedRoute());
   if (JSON.stringify(values) === formKey) {
     return;
   }
   formKey = JSON.stringify(values);
-  const { text, role } = values;
-  const current = session !== null && text !== "" ? { session, text, role } : null;
+  const { text, role, request } = values;
+  const current = session !== null && text !== "" ? { session, text: request ?? text, role, isLinked: request !== undefined } : null;
   getInput("path").value = text;
   getInput("role").value = role;
   setLookup(current);
@@ -158,6 +162,10 @@ export function startLookup(fields, submissionId) {
 }
 
 function submitPath() {
+  if (lookup?.isLinked) {
+    startLookup({}, null);
+    return;
+  }
   const text = getInput("path").value.trim();
   startLookup({ path: null, neighbor_asn: null, role: null }, saveSubmission(text, getInput("role").value));
   if (text === "") {

@@ -64,7 +64,10 @@ class HttpLeakTest extends HttpTestBase {
         JsonNode incidents = client.get("incidents", JsonNode.class).path("incidents");
         assertThat(incidents).hasSize(1);
         assertThat(incidents.get(0).toString())
-                .contains("\"leaker\":64505,\"receiver\":64502", "\"end\":null,\"state\":\"leaking\",\"leak_held\":false,\"prefix_count\":25", "[64502]");
+                .contains(
+                        "\"leaker\":64505,\"receiver\":64502",
+                        "\"end\":null,\"state\":\"leaking\",\"leak_held\":false,\"prefix_count\":25",
+                        "[64502]");
         assertThat(incidents.at("/0/example/evidence").findValuesAsText("from")).containsExactly("64501", "64505");
         assertThat(fixture.getText("/metrics")).contains("hopproof_leaked_routes 25.0", "hopproof_leak_incidents 1.0");
         assertThat(fixture.createOperator(LEAKER).get("leaks", JsonNode.class).path("routes"))
@@ -88,17 +91,27 @@ class HttpLeakTest extends HttpTestBase {
         fixture.log.setAvailable(false);
         fixture.wallOffsetMillis.set(60_000);
 
-        waitUntil(() -> client.get("incidents", JsonNode.class).at("/incidents/0/state").asText(), "held"::equals);
+        waitUntil(
+                () -> client.get("incidents", JsonNode.class)
+                        .at("/incidents/0/state")
+                        .asText(),
+                "held"::equals);
         assertThat(client.get("leaks", JsonNode.class).at("/routes/0").toString())
-                .contains("\"verdict\":\"unknown\",\"reason\":\"stale_log\"", "\"leak_proven\":false,\"leak_held\":true");
+                .contains(
+                        "\"verdict\":\"unknown\",\"reason\":\"stale_log\"", "\"leak_proven\":false,\"leak_held\":true");
         assertThat(fixture.getText("/metrics")).contains("hopproof_leak_held_routes 2.0");
         assertThat(fixture.getText("/status")).contains("hopproof enforcement release");
-        assertThat(fixture.sendAsOperator("GET", "events?recent=1&follow=false", "").body()).contains("\"type\":\"leak_held\"");
+        assertThat(fixture.sendAsOperator("GET", "events?recent=1&follow=false", "")
+                        .body())
+                .contains("\"type\":\"leak_held\"");
 
-        assertThat(fixture.sendAsOperator("POST", "enforcement/release", "").body()).contains("\"released_count\":2");
+        assertThat(fixture.sendAsOperator("POST", "enforcement/release", "").body())
+                .contains("\"released_count\":2");
 
         assertThat(client.get("leaks", JsonNode.class).path("routes")).isEmpty();
-        assertThat(client.get("incidents?state=open", JsonNode.class).at("/incidents/0").toString())
+        assertThat(client.get("incidents?state=open", JsonNode.class)
+                        .at("/incidents/0")
+                        .toString())
                 .contains("\"end\":null,\"state\":\"unknown\"");
         fixture.log.setAvailable(true);
         awaitLeakCount(2);

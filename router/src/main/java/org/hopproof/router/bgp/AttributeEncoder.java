@@ -221,7 +221,8 @@ final class AttributeEncoder {
      * Returns the attributes of a rejection. They copy only the MED of what the neighbor chose, so no
      * route can be built whose rejection is too long or is dropped, and no export policy can announce them.
      */
-    ReceivedAttributes encodeRejection(ReceivedAttributes rejected, byte[] nextHop, int pathHash, int localPreference, boolean isHeld) {
+    ReceivedAttributes encodeRejection(
+            ReceivedAttributes rejected, byte[] nextHop, int pathHash, int localPreference, boolean isHeld) {
         PathAttributes attributes = parseAttributes(rejected);
         UpdateWriter.writeAttributeHeader(output.clear(), AttributeType.ORIGIN, 1);
         output.writeByte(0);
@@ -237,7 +238,9 @@ final class AttributeEncoder {
         UpdateWriter.writeAttributeHeader(output, AttributeType.LARGE_COMMUNITY, (isHeld ? 3 : 2) * 12);
         output.writeInt(asn).writeInt(Rejections.REJECTED_PATH_FUNCTION).writeInt(pathHash);
         if (isHeld) {
-            output.writeInt(asn).writeInt(RouterCommunities.VERDICT_FUNCTION).writeInt(RouterCommunities.HELD_REJECTION);
+            output.writeInt(asn)
+                    .writeInt(RouterCommunities.VERDICT_FUNCTION)
+                    .writeInt(RouterCommunities.HELD_REJECTION);
         }
         output.writeInt(asn).writeInt(RouterCommunities.VERDICT_FUNCTION).writeInt(0);
         return finishEntry(nextHop);

@@ -1,18 +1,15 @@
 package org.hopproof.router.bgp;
 
-import org.hopproof.core.path.NormalizedPath;
 import io.netty.util.NetUtil;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.List;
 import java.util.function.IntPredicate;
 import org.hopproof.core.HashSlots;
+import org.hopproof.core.path.NormalizedPath;
 import org.hopproof.core.path.Update;
 import org.hopproof.formats.bgp.Family;
 import org.hopproof.router.enforcement.Exemption;
 import org.hopproof.router.enforcement.Mode;
-import org.hopproof.router.enforcement.RejectedRoute;
 import org.hopproof.router.enforcement.RouterEnforcement;
 import org.hopproof.router.session.DecodedRoutes;
 import org.hopproof.router.session.PrefixIndex;
@@ -220,12 +217,18 @@ final class CandidateRoutes {
         if (index == PrefixIndex.ABSENT || !isHeld(index) || isRelayedRejection(index)) {
             return false;
         }
-        NormalizedPath heldPath = new NormalizedPath();
+        return hasPathOf(
+                index, encoder.readVerifiedRoute(new ReceivedAttributes(attributeTable.getEntry(attributeId))));
+    }
+
+    /** Returns whether the route at {@code index} has the role and the well-formed path of {@code other}, prepends aside. */
+    boolean hasPathOf(int index, Update other) {
+        NormalizedPath otherPath = new NormalizedPath();
         NormalizedPath path = new NormalizedPath();
-        return heldPath.loadUpdate(encoder.readVerifiedRoute(getAttributes(index))) == null
-                && path.loadUpdate(encoder.readVerifiedRoute(new ReceivedAttributes(attributeTable.getEntry(attributeId)))) == null
-                && path.getRole() == heldPath.getRole()
-                && Arrays.equals(path.asns, 0, path.length, heldPath.asns, 0, heldPath.length);
+        return otherPath.loadUpdate(other) == null
+                && path.loadUpdate(readVerifiedRoute(index)) == null
+                && path.getRole() == otherPath.getRole()
+                && Arrays.equals(path.asns, 0, path.length, otherPath.asns, 0, otherPath.length);
     }
 
     void withdrawRoute(DecodedRoutes routes, int row) {
@@ -315,13 +318,20 @@ final class CandidateRoutes {
         }
     }
 
-    private @Nullable Exemption findExemption(int index) {
+    /** Returns the leaker of a route with a rejecting verdict, or 0 unless it has exactly one. */
+    int getLeaker(int index) {
+        return details[index];
+    }
+
+    @Nullable
+    Exemption findExemption(int index) {
         return router.getRules().hasExemptions()
                 ? router.getRules().findExemption(readVerifiedRoute(index), details[index])
                 : null;
     }
 
-    private Update readVerifiedRoute(int index) {
+    /** Returns the prefix and the path as they were verified, in an object that the next call reuses. */
+    Update readVerifiedRoute(int index) {
         Update route = encoder.readVerifiedRoute(getAttributes(index));
         prefixes.readPrefix(index, route);
         return route;
@@ -339,27 +349,6 @@ final class CandidateRoutes {
                 returnedRoutes.onRouteChange(index);
             }
         }
-    }
-
-    /** Returns up to {@code limit} routes with a rejecting verdict, from {@code firstIndex} on. */
-    List<RejectedRoute> listRejectedRoutes(String address, int firstIndex, int limit) {
-        List<RejectedRoute> listed = new ArrayList<>();
-        for (int index = firstIndex; index < verdictCodes.length && listed.size() < limit; index++) {
-            if (RouteVerdict.isRejected(getVerdictCode(index))) {
-                Exemption exemption = isRejected(index) ? null : findExemption(index);
-                listed.add(RejectedRoute.create(
-                        address,
-                        index,
-                        readVerifiedRoute(index),
-                        getVerdictCode(index) == RouteVerdict.LEAK,
-                        isHeld(index),
-                        details[index],
-                        returnedRoutes.findAction(index),
-                        exemption,
-                        returnedRoutes.isUnrouted(index)));
-            }
-        }
-        return listed;
     }
 
     RouterEnforcement createStatus(String address, Mode mode) {

@@ -5,6 +5,7 @@ import io.netty.util.NetUtil;
 import java.net.InetAddress;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntPredicate;
 import org.hopproof.core.path.Update;
@@ -66,7 +67,24 @@ final class RouterState implements EnforcedRouter {
     @Override
     public CompletableFuture<List<RejectedRoute>> listRejectedRoutes(int firstIndex, int limit) {
         return CompletableFuture.supplyAsync(
-                () -> routes == null ? List.of() : routes.listRejectedRoutes(address, firstIndex, limit), eventLoop);
+                () -> routes == null
+                        ? List.of()
+                        : new RejectedRouteListing(routes, address).listRoutes(firstIndex, limit),
+                eventLoop);
+    }
+
+    @Override
+    public CompletableFuture<Map<Integer, RejectedRoute>> findRejectedRoutes(List<Update> leaks) {
+        return CompletableFuture.supplyAsync(
+                () -> routes == null ? Map.of() : new RejectedRouteListing(routes, address).findRoutes(leaks),
+                eventLoop);
+    }
+
+    @Override
+    public CompletableFuture<Boolean> hasExemptRoute(EnforcementRules exemptions) {
+        return CompletableFuture.supplyAsync(
+                () -> routes != null && new RejectedRouteListing(routes, address).hasExemptRoute(exemptions),
+                eventLoop);
     }
 
     EnforcementRules getRules() {

@@ -3,15 +3,21 @@ package org.hopproof.router.enforcement;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import java.time.Duration;
 import java.time.Instant;
 import java.time.OffsetDateTime;
+import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
 import java.time.format.DateTimeFormatterBuilder;
 import java.time.format.DateTimeParseException;
 import java.time.format.ResolverStyle;
 import java.util.Arrays;
 import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
 import java.util.UUID;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.hopproof.core.BadInputException;
 import org.hopproof.core.path.Asn;
 import org.hopproof.core.path.Update;
@@ -47,6 +53,22 @@ public record Exemption(
             .toFormatter(Locale.ROOT)
             .withResolverStyle(ResolverStyle.STRICT);
 
+    /** A count and a unit. A lone capital M is excluded, since it could mean months. */
+    private static final Pattern DURATION_SYNTAX = Pattern.compile(
+            "(\\d{1,9})\\s*(?!M$)((?i)s|secs?|seconds?|m|mins?|minutes?|h|hrs?|hours?|d|days?|w|weeks?)");
+
+    private static final Map<Character, Duration> UNITS_BY_INITIAL = Map.of(
+            's',
+            Duration.ofSeconds(1),
+            'm',
+            Duration.ofMinutes(1),
+            'h',
+            Duration.ofHours(1),
+            'd',
+            Duration.ofDays(1),
+            'w',
+            Duration.ofDays(7));
+
     /** An exemption as an operator states it. */
     public record Request(
             @Nullable String prefix,
@@ -66,6 +88,13 @@ public record Exemption(
             PrefixText.parse(request.prefix().strip(), route);
             prefix = PrefixText.format(route);
             int addressLength = route.ipVersion == 4 ? 32 : 128;
+            Update address = new Update();
+            PrefixText.parse(request.prefix().replaceFirst("/.*", "/" + addressLength), address);
+            if (address.prefixHigh != route.prefixHigh || address.prefixLow != route.prefixLow) {
+                throw new BadInputException(
+                        "prefix '" + JsonValues.abbreviate(request.prefix().strip())
+                                + "' has address bits beyond its length; correct the length, or write " + prefix);
+            }
             if (maxLength != null && (maxLength < route.prefixLength || maxLength > addressLength)) {
                 throw new BadInputException("max_length " + maxLength + " is outside the range " + route.prefixLength
                         + " to " + addressLength);
@@ -121,15 +150,29 @@ public record Exemption(
             return null;
         }
         try {
-            OffsetDateTime expiry = OffsetDateTime.parse(text.strip(), TIME_FORMAT);
+            OffsetDateTime expiry = parseExpiry(text.strip(), nowMillis);
             if (!expiry.toInstant().isAfter(Instant.ofEpochMilli(nowMillis)) || expiry.getYear() > 9999) {
                 throw new BadInputException("expires " + expiry + " is not between now and the year 9999");
             }
             return expiry.toInstant().toString();
         } catch (DateTimeParseException e) {
             throw new BadInputException(
-                    "expires '" + JsonValues.abbreviate(text) + "' is not a time such as 2030-01-31T12:00:00Z", e);
+                    "expires '" + JsonValues.abbreviate(text)
+                            + "' is not a time such as 2030-01-31T12:00:00Z, or a duration such as 90m, 36h, 7d or 2w",
+                    e);
         }
+    }
+
+    private static OffsetDateTime parseExpiry(String text, long nowMillis) {
+        Matcher duration = DURATION_SYNTAX.matcher(text);
+        if (!duration.matches()) {
+            return OffsetDateTime.parse(text, TIME_FORMAT);
+        }
+        Duration unit = Objects.requireNonNull(
+                UNITS_BY_INITIAL.get(Character.toLowerCase(duration.group(2).charAt(0))));
+        return Instant.ofEpochMilli(nowMillis)
+                .plus(unit.multipliedBy(Long.parseLong(duration.group(1))))
+                .atOffset(ZoneOffset.UTC);
     }
 
     /** Returns {@link Long#MAX_VALUE} for an exemption without an expiry. */

@@ -50,7 +50,7 @@ public final class RouteVerdict {
     }
 
     /** Returns the AS that leaked or poisoned the route of {@code result}, as its incident does, or 0 if none did or several did. */
-    static int findLeaker(Result result, Role role) {
+    public static int findLeaker(Result result, Role role) {
         int[] leakers = Arrays.stream(VerdictRules.findLeakHops(result, role))
                 .map(leakHop -> ResultText.findLeaker(result, leakHop))
                 .distinct()

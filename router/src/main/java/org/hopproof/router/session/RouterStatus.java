@@ -1,8 +1,8 @@
 package org.hopproof.router.session;
 
-import java.util.Locale;
 import java.time.Instant;
 import java.util.List;
+import java.util.Locale;
 import org.hopproof.core.path.Role;
 
 /**
@@ -29,6 +29,10 @@ public record RouterStatus(
     /** Returns the name under which the router's routes are reported. */
     public String describeSession() {
         return ConfiguredRouter.describeSession(protocol.toUpperCase(Locale.ROOT), address);
+    }
+
+    public static String describeBgpSession(String address) {
+        return ConfiguredRouter.describeSession("BGP", address);
     }
 
     /**

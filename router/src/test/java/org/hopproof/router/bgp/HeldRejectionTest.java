@@ -44,7 +44,9 @@ class HeldRejectionTest extends BgpSessionTestBase {
         assertThat(exchange(router, ROUTE + LEAK)).containsExactly(ALTERNATIVE, REJECTION);
 
         assertThat(reportStaleLog(true)).containsExactly(HELD_REJECTION);
-        assertThat(state.listRejectedRoutes(0, 9).join()).map(RejectedRoute::leakHeld).containsExactly(true);
+        assertThat(state.listRejectedRoutes(0, 9).join())
+                .map(RejectedRoute::leakHeld)
+                .containsExactly(true);
         assertThat(applyRules(router, Mode.ENFORCE, 9)).isEmpty();
 
         assertThat(reportStaleLog(false)).containsExactly("-6 192.0.2.0/24", "-5 192.0.2.0/24");

@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import org.hopproof.core.path.Update;
 import org.hopproof.log.client.LogView;
 import org.hopproof.net.Clock;
 import org.hopproof.net.Fingerprint;
@@ -97,6 +98,16 @@ class EnforcementMergeTest {
         public CompletableFuture<Void> applyRules(EnforcementRules rules) {
             mode = rules.getMode();
             return CompletableFuture.completedFuture(null);
+        }
+
+        @Override
+        public CompletableFuture<Map<Integer, RejectedRoute>> findRejectedRoutes(List<Update> leaks) {
+            throw new UnsupportedOperationException();
+        }
+
+        @Override
+        public CompletableFuture<Boolean> hasExemptRoute(EnforcementRules exemptions) {
+            throw new UnsupportedOperationException();
         }
 
         @Override

@@ -1,12 +1,9 @@
 package org.hopproof.verifier.watch;
 
-import static org.hopproof.verifier.watch.WatchedPaths.HAS_LAPSE;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.Objects;
 import static org.hopproof.verifier.watch.WatchedPaths.DECIDED;
 import static org.hopproof.verifier.watch.WatchedPaths.DEFERRED;
 import static org.hopproof.verifier.watch.WatchedPaths.EVALUATING;
+import static org.hopproof.verifier.watch.WatchedPaths.HAS_LAPSE;
 import static org.hopproof.verifier.watch.WatchedPaths.MIXED;
 import static org.hopproof.verifier.watch.WatchedPaths.NO_ROUTE;
 import static org.hopproof.verifier.watch.WatchedPaths.REPORT_DUE;
@@ -15,6 +12,9 @@ import static org.hopproof.verifier.watch.WatchedPaths.RETRY;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import it.unimi.dsi.fastutil.longs.LongSets;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.hopproof.core.path.NormalizedPath;
@@ -221,7 +221,9 @@ public final class RouteTable extends PathSource {
 
     /** An announcement that only repeats a leak keeps its hold. Returns false for any other. */
     private boolean repeatHeldResult(QueuedUpdate update, int pathId) {
-        if (!holdWindow.isOpen() || routes.findLeakedPath(update.id) != pathId || !routes.hasPrefix(update.id, update.attributes)) {
+        if (!holdWindow.isOpen()
+                || routes.findLeakedPath(update.id) != pathId
+                || !routes.hasPrefix(update.id, update.attributes)) {
             return false;
         }
         Result result = Objects.requireNonNull(watcher.pipeline.readPath(this, update.path, 0));
