@@ -27,7 +27,7 @@ import picocli.CommandLine.Option;
 @Command(
         name = "log",
         description = "Runs a log replica until SIGTERM or SIGINT, or manages the replicas.",
-        subcommands = {LogStatusCommand.class, LogReplaceCommand.class, LogExportCommand.class})
+        subcommands = {LogStatusCommand.class, LogResumeCommand.class, LogReplaceCommand.class, LogExportCommand.class})
 public final class LogCommand implements Callable<Integer> {
     private static final Logger LOGGER = LoggerFactory.getLogger(LogCommand.class);
     private static final String CONFIG_HELP = "The replica's TOML configuration.";

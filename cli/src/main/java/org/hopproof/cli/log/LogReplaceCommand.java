@@ -125,7 +125,8 @@ final class LogReplaceCommand implements Callable<Integer> {
         return replicas;
     }
 
-    private static List<ReplicaStatus> readStatuses(RemoteLogClient client, List<HostRecord> replicas) {
+    /** Omits the replicas that do not answer. */
+static List<ReplicaStatus> readStatuses(RemoteLogClient client, List<HostRecord> replicas) {
         List<CompletableFuture<ReplicaStatus>> statuses = replicas.stream()
                 .map(replica -> client.readStatus(replica).exceptionally(failure -> null))
                 .toList();

@@ -1,5 +1,6 @@
 package org.hopproof.cli.log;
 
+import org.hopproof.net.FileTrees;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.hopproof.net.Polling.waitUntil;
@@ -91,8 +92,8 @@ class LogCommandsTest {
         }
     }
 
-    @Test
-    void operatorCreatesChangesAndAuditsAFederation() throws Exception {
+    /** Starts replicas 0 to 2, creates replica 3, and returns the addresses of all four. */
+private List<String> createFederation() throws Exception {
         List<String> addresses = new ArrayList<>();
         try (PortBlock ports = PortBlock.reserve(4)) {
             for (int index = 0; index < 4; index++) {
@@ -124,6 +125,13 @@ class LogCommandsTest {
         }
 
         waitUntilVoting(Federation.load(federation).replicas(), replicas);
+        return addresses;
+    }
+
+    @Test
+    void operatorCreatesChangesAndAuditsAFederation() throws Exception {
+        List<String> addresses = createFederation();
+        Path federation = root.resolve("federation.toml");
 
         NetworkKeys keys = NetworkKeys.generate();
         keys.createAdmission(64500).save(root.resolve("admission.json"));
@@ -192,7 +200,26 @@ class LogCommandsTest {
     }
 
     @Test
-    void asnListReadsNumbersRangesAndLinks() throws IOException {
+    void operatorResumesTwoOfThreeAfterARebootAndIsToldTheRisk() throws Exception {
+        createFederation();
+        Object[] resume = {"resume", "--federation", root.resolve("federation.toml")};
+        runCommand(new FederationCommand(), "list-asns", "--federation", root.resolve("federation.toml"), "64500");
+        assertThat(runCommand(new LogCommand(), resume).get("resumed").asBoolean()).isFalse();
+        stopReplicas();
+        replicas.clear();
+        FileTrees.delete(root.resolve("run"));
+
+        startReplica(0);
+        assertThatThrownBy(() -> runCommand(new LogCommand(), resume)).hasMessageContaining("only 1 of 3 replicas");
+        startReplica(1);
+        waitUntil(() -> replicas.stream().allMatch(replica -> replica.getStatus().detail().contains("'log resume'")));
+        JsonNode report = runCommand(new LogCommand(), resume);
+
+        assertThat(report.get("height").asInt()).isEqualTo(1);
+        assertThat(report.get("risk").asText()).contains("restored from a backup");
+    }
+
+    @Test void asnListReadsNumbersRangesAndLinks() throws IOException {
         AsnList list = new AsnList();
         list.addFile(Files.writeString(
                 root.resolve("asns"), "\uFEFF# comment\r\nAS7 # name\r\n\r\n3 - AS4\r\n9|7|-1|bgp\r\n1.0\r\n"));

@@ -258,6 +258,12 @@ public final class RemoteLogClient implements LogClient, RegisterClient {
                 .thenCompose(ReplicaStatus::fetchFrom);
     }
 
+    /** Makes one replica continue with a bare majority, without retrying. Only the operator's client may. */
+    public CompletableFuture<?> requestResume(HostRecord replica) {
+        return CompletableFuture.supplyAsync(() -> getConnection(replica), eventLoop)
+                .thenCompose(connection -> connection.call(Method.RESUME, new byte[0], ByteBuf::readableBytes));
+    }
+
     private RpcClient getConnection(HostRecord replica) {
         return connections.computeIfAbsent(replica, this::createConnection);
     }

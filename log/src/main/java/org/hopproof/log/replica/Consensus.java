@@ -69,6 +69,9 @@ final class Consensus implements Transport, AutoCloseable {
     private volatile java.time.@Nullable Clock raftClock;
     private @Nullable RaftEndpoint loggedLeader;
 
+    /** The lowest term in which the node may start; see {@link #raiseTerm}. */
+    private int minTerm;
+
     /** {@code stopped} fails on a fatal error, and completes when this replica is removed from the group. */
     Consensus(
             HostRecord self,
@@ -93,13 +96,13 @@ final class Consensus implements Transport, AutoCloseable {
         });
     }
 
-    /** Stores {@code image} and starts the node from it. */
-    CompletableFuture<?> activate(RaftImage image, int entriesPerSnapshot, Clock clock) {
+    /** Stores {@code recovered} and starts the node from it. */
+    CompletableFuture<?> activate(RaftImage recovered, int entriesPerSnapshot, Clock clock) {
         java.time.Clock scaledClock = RaftThread.createScaledClock(clock);
         raftClock = scaledClock;
         return runOnThread(() -> {
-                    try {
-                        file.replaceImage(image);
+                    RaftImage image = applyMinTerm(recovered);
+try { file.replaceImage(image);
                     } catch (IOException e) {
                         throw new UncheckedIOException(e);
                     }
@@ -165,13 +168,41 @@ final class Consensus implements Transport, AutoCloseable {
     }
 
     CompletableFuture<RaftImage> readImage() {
-        return runOnThread(file::getImage);
+        return runOnThread(() -> applyMinTerm(file.getImage()));
+    }
+
+    private RaftImage applyMinTerm(RaftImage image) {
+        return node == null ? image.withTerm(Math.max(image.term(), minTerm)) : image;
+    }
+
+    /**
+     * Makes this replica refuse every leader below {@code term}, from the Raft thread's next task on. It does nothing if
+     * the term is that of a forced recovery, which this replica must notice and adopt instead.
+     */
+    CompletableFuture<Void> raiseTerm(int term) {
+        return CompletableFuture.runAsync(() -> {
+            if (term <= file.getTerm() || ForcedRecovery.isForcedTerm(file.getTerm(), term)) {
+                return;
+            }
+            minTerm = Math.max(minTerm, term);
+            RaftNode active = findNode();
+            if (active != null) {
+                // Raft takes the term of a vote request, and denies the vote to a log that is older than any.
+                active.handle(RaftCodec.FACTORY.createVoteRequestBuilder()
+                        .setGroupId(RaftCodec.GROUP_ID)
+                        .setSender(self)
+                        .setTerm(term)
+                        .setLastLogTerm(-1)
+                        .setLastLogIndex(-1)
+                        .setSticky(false)
+                        .build());
+            }
+        }, thread::execute);
     }
 
     CompletableFuture<Probe> readProbe() {
         return runOnThread(() -> {
-            RaftImage image = file.getImage();
-            return Probe.of(getCondition(image), image);
+            RaftImage image = applyMinTerm(file.getImage()); return Probe.of(getCondition(image), image);
         });
     }
 
@@ -189,9 +220,9 @@ final class Consensus implements Transport, AutoCloseable {
     }
 
     /** Reads the state in a later task than the fence, because a vote request that has passed it may still be queued. */
-    CompletableFuture<Recovery.Answer> answerProbe(Fingerprint prober, long proberIncarnation) {
+    CompletableFuture<Recovery.Answer> answerProbe(Fingerprint prober, long proberIncarnation, int proberMinTerm) {
         return CompletableFuture.runAsync(() -> fence.recordProbe(prober, proberIncarnation), thread::execute)
-                .thenCompose(ignored -> readProbe())
+                .thenCompose(ignored -> raiseTerm(proberMinTerm)).thenCompose(ignored -> readProbe())
                 .thenApply(probe -> new Recovery.Answer(probe, incarnation));
     }
 
@@ -281,7 +312,7 @@ final class Consensus implements Transport, AutoCloseable {
     @Override
     public void send(RaftEndpoint target, RaftMessage message) {
         RaftNode active = findNode();
-        if (active == null || !(target instanceof Peer)) {
+        if (active == null || !(target instanceof Peer) || target.equals(self)) {
             return;
         }
         if (target.equals(active.getTerm().getLeaderEndpoint())) {

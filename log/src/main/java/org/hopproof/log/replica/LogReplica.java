@@ -75,7 +75,8 @@ public final class LogReplica implements AutoCloseable {
     private final ExecutorService verifier =
             Executors.newFixedThreadPool(2, new DefaultThreadFactory("log-verifier", true));
     private final CompletableFuture<Void> stopped = new CompletableFuture<>();
-    private final Fingerprint self;
+    private final CompletableFuture<Void> recovered = new CompletableFuture<>();
+private final Fingerprint self;
     private final DataDirectory data;
     private final Transport clientTransport;
     private final Transport replicaTransport;
@@ -213,7 +214,8 @@ public final class LogReplica implements AutoCloseable {
             if (image == null) {
                 return;
             }
-            stateMachine.prepareReplay(image);
+            recovered.complete(null);
+stateMachine.prepareReplay(image);
             consensus
                     .activate(image, internals.entriesPerSnapshot(), environment.clock())
                     .get();
@@ -336,6 +338,11 @@ public final class LogReplica implements AutoCloseable {
                     probe.voters(),
                     state == State.RECOVERING ? getWaitCause() : "");
         });
+    }
+
+    /** Succeeds at once if the replica has already recovered. */
+    CompletableFuture<?> requestResume() {
+        return recovered.isDone() ? recovered : CompletableFuture.anyOf(recovered, recovery.requestResume());
     }
 
     private String getWaitCause() {

@@ -21,6 +21,8 @@ import org.hopproof.net.HostRecord;
  *       have lost their disks to have held the only copies of an entry. All must answer twice with no restart in between.
  *       Answers come at different times, so one round can miss an entry that reaches one replica after its answer and
  *       is lost by another before its answer.
+ *   <li>If some voters stay unreachable, it adopts the newest log of the others, provided that those hold every
+ *       acknowledged entry even if one of their disks is old; see {@link #decideWithoutAll}.
  * </ol>
  *
  * <p>{@link VoteFence} keeps a forgotten vote from counting.
@@ -49,21 +51,15 @@ interface RecoveryRule {
         if (own.condition() == Probe.Condition.CURRENT) {
             return new Adopt(self, own.term());
         }
-        int term = probes.values().stream().mapToInt(Probe::term).max().orElse(0);
+        
         for (Map.Entry<Fingerprint, Probe> candidate : probes.entrySet()) {
             if (isConfirmedLeader(candidate.getValue(), probes)) {
                 return new Adopt(
                         candidate.getKey(), Math.max(candidate.getValue().term(), own.term()));
             }
         }
-        Map.Entry<Fingerprint, Probe> newest = Collections.max(
-                probes.entrySet(),
-                Map.Entry.<Fingerprint, Probe>comparingByValue(Probe.LOG_ORDER)
-                        .thenComparing(entry -> !entry.getValue().voters().isEmpty())
-                        .thenComparing(entry -> entry.getValue().condition() == Probe.Condition.FORCED)
-                        .thenComparing(
-                                Comparator.comparing(entry -> entry.getKey().equals(self))));
-        List<HostRecord> voters = newest.getValue().voters();
+        Map.Entry<Fingerprint, Probe> newest = findNewest(self, probes);
+List<HostRecord> voters = newest.getValue().voters();
         if (voters.isEmpty()) {
             return new Wait(
                     "no reachable replica has data; for a new federation, stop each replica and run 'log bootstrap'");
@@ -83,11 +79,48 @@ interface RecoveryRule {
                     lostCount + " of " + voters.size()
                             + " replicas have empty or corrupt disks, so acknowledged entries may be lost; restore them or run 'log force-recovery'");
         }
-        return new Adopt(newest.getKey(), term, true);
+        return new Adopt(newest.getKey(), findHighestTerm(probes), true);
     }
 
     /**
-     * Defers a decision of the second kind until a majority of the federation file's {@code listed} replicas has
+     * Decides while some voters do not answer. An acknowledged entry is on at least half of the voters, also across a
+     * change of one voter, so enough readable disks include one of those that is not among {@code oldDiskCount} old ones.
+     *
+     * <p>An absent leader may still count an acknowledgement that a disk has forgotten. The caller must therefore raise
+     * the others above the returned term, which makes them refuse that leader, and decide again on their later answers.
+     */
+    static Decision decideWithoutAll(Fingerprint self, Map<Fingerprint, Probe> probes, int oldDiskCount) {
+        Map.Entry<Fingerprint, Probe> newest = findNewest(self, probes);
+        List<HostRecord> voters = newest.getValue().voters();
+        List<Probe> readable = findProbes(voters, probes).stream()
+                .filter(probe -> probe.condition() != Probe.Condition.LOST)
+                .toList();
+        int requiredCount = voters.size() / 2 + 1 + oldDiskCount;
+        if (readable.size() < requiredCount) {
+            return new Wait("only " + readable.size() + " of " + voters.size() + " replicas answer with a readable disk, and "
+                    + requiredCount + " must");
+        }
+        if (2 * readable.stream().filter(Probe::isActive).count() > voters.size()) {
+            return new Wait("a majority of the replicas is active, and elects a leader by itself");
+        }
+        return new Adopt(newest.getKey(), findHighestTerm(probes), true);
+    }
+
+    private static int findHighestTerm(Map<Fingerprint, Probe> probes) {
+        return probes.values().stream().mapToInt(Probe::term).max().orElse(0);
+    }
+
+    private static Map.Entry<Fingerprint, Probe> findNewest(Fingerprint self, Map<Fingerprint, Probe> probes) {
+        return Collections.max(
+                probes.entrySet(),
+                Map.Entry.<Fingerprint, Probe>comparingByValue(Probe.LOG_ORDER)
+                        .thenComparing(entry -> !entry.getValue().voters().isEmpty())
+                        .thenComparing(entry -> entry.getValue().condition() == Probe.Condition.FORCED)
+                        .thenComparing(Comparator.comparing(entry -> entry.getKey().equals(self))));
+    }
+
+    /**
+     * Defers a decision of the second or third kind until a majority of the federation file's {@code listed} replicas has
      * answered with a log. The voters come from disks that may all be older than the replicas that were added since.
      * After a forced recovery, an empty replica's answer counts too.
      */

@@ -82,7 +82,13 @@ final class ReplicaSession implements RpcServer.Session<Method> {
             case TRANSACT ->
                 encodeResponse(replica.writes.submitTransactions(opened, payload), EntryCodec::writeResults);
             case READ_BLOCKS -> clients.serveRead(opened, () -> readBlocks(payload));
-            case READ_DIGEST -> clients.serveDigest(opened, payload);
+            case RESUME -> {
+        if (opened.account() != ClientLimits.OPERATOR_ACCOUNT) {
+            throw new RpcException(RpcException.Code.DENIED, "only the federation operator may send " + method);
+        }
+        yield replica.requestResume().thenApply(ignored -> Unpooled.EMPTY_BUFFER);
+    }
+    case READ_DIGEST -> clients.serveDigest(opened, payload);
             case STATUS ->
                 clients.serveRead(opened, () -> readStatus(opened.account() == ClientLimits.OPERATOR_ACCOUNT));
             default -> throw new RpcException(RpcException.Code.DENIED, "a client may not send " + method);
@@ -99,7 +105,7 @@ final class ReplicaSession implements RpcServer.Session<Method> {
             case READ_INDEX -> consensus.queryIndex().thenApply(Unpooled::copyLong);
             case PROBE ->
                 encodeResponse(
-                        consensus.answerProbe(key, Binary.decode(payload, ByteBuf::readLong)),
+                        Binary.decode(payload, input -> consensus.answerProbe(key, input.readLong(), input.readInt())),
                         Recovery.Answer::writeTo);
             case READ_IMAGE -> encodeResponse(consensus.readImage(), RaftImage::writeTo);
             case READ_BLOCKS -> readBlocks(payload);

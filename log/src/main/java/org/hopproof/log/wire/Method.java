@@ -19,7 +19,7 @@ public enum Method {
     PROPOSE,
     /** The response is the leader's applied index, read linearizably. */
     READ_INDEX,
-    /** The incarnation of a recovering replica; the response is the receiver's term, log position and incarnation. */
+    /** A recovering replica's incarnation and a lowest term; the response is the receiver's term, log position and incarnation. */
     PROBE,
     /** The response is the receiver's whole Raft state. */
     READ_IMAGE,
@@ -28,5 +28,6 @@ public enum Method {
     /** For clients. A list of transactions; the response is a list of results. */
     TRANSACT,
     /** For replicas. A list of hashes; the response has the first of their ciphertexts. */
-    READ_CIPHERTEXTS
-}
+    READ_CIPHERTEXTS,
+/** For the federation operator. Makes a recovering replica continue with a bare majority; the response is empty. */
+RESUME }

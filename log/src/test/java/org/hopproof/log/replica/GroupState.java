@@ -33,6 +33,11 @@ final class GroupState {
         /** The replicas that have answered in the first round and have not restarted since. */
         int unchangedPeers;
 
+        /** The term that its second round raises the others to, or 0 if it waits for all. */
+        int fenceTerm;
+        /** The term that others have raised it to, which a restart forgets. */
+        int minTerm;
+
         int lastWrittenTerm;
         int lastWrittenLog;
         /** The encoded answer of each replica, or 0. */
@@ -54,7 +59,7 @@ final class GroupState {
             copy.hasMarker = hasMarker;
             copy.isInSecondRound = isInSecondRound;
             copy.unchangedPeers = unchangedPeers;
-            copy.lastWrittenTerm = lastWrittenTerm;
+            copy.fenceTerm = fenceTerm; copy.minTerm = minTerm; copy.lastWrittenTerm = lastWrittenTerm;
             copy.lastWrittenLog = lastWrittenLog;
             copy.probes = probes == null ? null : probes.clone();
             return copy;
@@ -62,7 +67,7 @@ final class GroupState {
 
         /** Packs the fields that do not name other replicas. */
         long packFields() {
-            int flags = role.ordinal() << 4
+            int flags = fenceTerm << 9 | minTerm << 6 | role.ordinal() << 4
                     | (isInSecondRound ? 8 : 0)
                     | (hasVoted ? 4 : 0)
                     | (isEmpty ? 2 : 0)

@@ -22,10 +22,18 @@ import org.hopproof.net.HostRecord;
  * probes and the adoption of a log are separate steps, so each may be out of date when it is used.
  *
  * <p>A restart keeps the disk, keeps it across a reboot, empties it, or rolls it back to any earlier term and prefix of
- * its log. Fewer than half of the replicas are rolled back at a time.
+ * its log. Fewer than half of the replicas are rolled back at a time, or only one if they may decide without all.
  */
 final class RecoveryModel {
-    record Bounds(int replicaCount, int maxTerm, int maxElectionCount, int maxRestartCount) {}
+    record Bounds(int replicaCount, int maxTerm, int maxElectionCount, int maxRestartCount, boolean decidesWithoutAll) {
+        Bounds(int replicaCount, int maxTerm, int maxElectionCount, int maxRestartCount) {
+            this(replicaCount, maxTerm, maxElectionCount, maxRestartCount, false);
+        }
+
+        int getMaxRolledBackCount() {
+            return decidesWithoutAll ? 1 : (replicaCount - 1) / 2;
+        }
+    }
 
     /** A planted fault in the mechanisms around the rule. */
     enum Defect {
@@ -34,8 +42,7 @@ final class RecoveryModel {
         MARKER_IGNORES_ENTRIES,
         VOTES_IN_STORED_TERM,
         NO_VOTE_FENCE,
-        NO_SECOND_ROUND
-    }
+        NO_SECOND_ROUND, NO_TERM_FENCE, BARE_MAJORITY }
 
     /** {@code violation} is the broken property and the schedule that led to it, or empty. */
     record Result(int stateCount, String violation) {}
@@ -222,14 +229,14 @@ final class RecoveryModel {
         self.hasMarker &= !isReboot;
         self.isEmpty = term < 0;
         self.log = log;
-        self.probes = new int[bounds.replicaCount()];
+        self.fenceTerm = 0; self.minTerm = 0; self.probes = new int[bounds.replicaCount()];
         self.probes[index] = encodeProbe(self);
         self.isInSecondRound = false;
         self.unchangedPeers = 0;
         Arrays.stream(next.replicas).forEach(prober -> prober.unchangedPeers &= ~(1 << index));
         changeFenceToken(next, index);
         next.restartCount++;
-        if (2 * Arrays.stream(next.replicas).filter(Replica::isRolledBack).count() < bounds.replicaCount()) {
+        if (Arrays.stream(next.replicas).filter(Replica::isRolledBack).count() <= bounds.getMaxRolledBackCount()) {
             addState(next);
         }
     }
@@ -241,7 +248,7 @@ final class RecoveryModel {
     }
 
     private int encodeProbe(Replica replica) {
-        return (getCondition(replica).ordinal() + 1) << 8 | replica.term << 5 | replica.log;
+        return (getCondition(replica).ordinal() + 1) << 8 | Math.max(replica.term, replica.minTerm) << 5 | replica.log;
     }
 
     private Condition getCondition(Replica replica) {
@@ -265,8 +272,7 @@ final class RecoveryModel {
                 condition == Condition.LOST ? List.of() : voters);
     }
 
-    private RecoveryRule.Decision decideRecovery(int index, int[] probes) {
-        List<Integer> input = IntStream.concat(IntStream.of(index), IntStream.of(probes))
+    private RecoveryRule.Decision decideRecovery(int index, int[] probes, boolean isWithoutAll) { List<Integer> input = IntStream.concat(IntStream.of(index, isWithoutAll ? 1 : 0), IntStream.of(probes))
                 .boxed()
                 .toList();
         return decisions.computeIfAbsent(input, ignored -> {
@@ -274,7 +280,7 @@ final class RecoveryModel {
             IntStream.range(0, probes.length)
                     .filter(peer -> probes[peer] != 0)
                     .forEach(peer -> answers.put(keys.get(peer), decodeProbe(probes[peer])));
-            return rule.decideRecovery(keys.get(index), answers);
+            return isWithoutAll ? RecoveryRule.decideWithoutAll(keys.get(index), answers, defect == Defect.BARE_MAJORITY ? 0 : 1) : rule.decideRecovery(keys.get(index), answers);
         });
     }
 
@@ -282,32 +288,30 @@ final class RecoveryModel {
     private void addRecoverySteps(GroupState state, int index) {
         Replica self = state.replicas[index];
         int[] probes = self.probes;
-        if (decideRecovery(index, probes) instanceof RecoveryRule.Adopt adopt) {
+        if (decideRecovery(index, probes, self.fenceTerm > 0) instanceof RecoveryRule.Adopt adopt) {
             int sourceIndex = keys.indexOf(adopt.source());
             Replica source = state.replicas[sourceIndex];
             Probe decided = decodeProbe(probes[sourceIndex]);
             if (adopt.needsSecondRound() && !self.isInSecondRound && defect != Defect.NO_SECOND_ROUND) {
-                GroupState next = new GroupState(state, "the second round of probes starts");
-                next.replicas[index].isInSecondRound = true;
-                Arrays.setAll(next.replicas[index].probes, peer -> peer == index ? probes[peer] : 0);
-                addState(next);
+                addSecondRound(state, index, 0);
             } else if (decided.isSatisfiedBy(decodeProbe(encodeProbe(source)))) {
                 GroupState next = new GroupState(state, "a replica adopts a log");
                 Replica recovered = new Replica();
-                recovered.term = adopt.term();
+                recovered.term = Math.max(adopt.term(), self.minTerm);
                 recovered.log = source.log;
                 recovered.hasVoted = defect != Defect.VOTES_IN_STORED_TERM;
                 next.replicas[index] = recovered;
                 addState(next);
             }
             if (decodeProbe(probes[index]).condition() == Condition.CURRENT) {
-                return;
-            }
+                return; } } else if (bounds.decidesWithoutAll() && !self.isInSecondRound
+                && decideRecovery(index, probes, true) instanceof RecoveryRule.Adopt adopt) {
+            addSecondRound(state, index, adopt.term() + 1);
         }
-        for (int peer = 0; peer < bounds.replicaCount(); peer++) {
-            if (probes[peer] == 0 && (!self.isInSecondRound || (self.unchangedPeers >> peer & 1) != 0)) {
+        for (int peer = 0; peer < bounds.replicaCount(); peer++) { if (probes[peer] == 0 && (!self.isInSecondRound || (self.unchangedPeers >> peer & 1) != 0)) {
                 GroupState next = new GroupState(state, "a probe is answered");
-                next.replicas[index].probes[peer] = encodeProbe(state.replicas[peer]);
+                raiseTerm(next.replicas[peer], self.fenceTerm);
+next.replicas[index].probes[peer] = encodeProbe(next.replicas[peer]);
                 next.replicas[index].unchangedPeers =
                         self.isInSecondRound ? self.unchangedPeers & ~(1 << peer) : self.unchangedPeers | 1 << peer;
                 if (defect != Defect.NO_VOTE_FENCE) {
@@ -315,6 +319,28 @@ final class RecoveryModel {
                 }
                 addState(next);
             }
+        }
+    }
+
+    private void addSecondRound(GroupState state, int index, int fenceTerm) {
+        GroupState next = new GroupState(state, "the second round of probes starts");
+        Replica self = next.replicas[index];
+        self.isInSecondRound = true;
+        self.fenceTerm = fenceTerm;
+        raiseTerm(self, fenceTerm);
+        int ownProbe = encodeProbe(self);
+        Arrays.setAll(self.probes, peer -> peer == index ? ownProbe : 0);
+        addState(next);
+    }
+
+    private void raiseTerm(Replica replica, int term) {
+        if (term <= replica.term || defect == Defect.NO_TERM_FENCE) {
+            return;
+        }
+        if (replica.role == Role.RECOVERING) {
+            replica.minTerm = Math.max(replica.minTerm, term);
+        } else {
+            followTerm(replica, term);
         }
     }
 }

@@ -15,21 +15,22 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
 
-/** Set {@code -Dhopproof.bounds=REPLICAS,TERMS,ELECTIONS,RESTARTS} for a larger search of the real rule. */
+/** Set {@code -Dhopproof.bounds=REPLICAS,TERMS,ELECTIONS,RESTARTS,WITHOUT_ALL} (the last is 0 or 1) for a larger search of the real rule. */
 @Execution(ExecutionMode.CONCURRENT)
 class RecoveryModelTest {
     private static final Bounds THREE = new Bounds(3, 2, 2, 2);
     private static final Bounds FIVE = new Bounds(5, 2, 2, 1);
     private static final Bounds FIVE_WITH_TWO_RESTARTS = new Bounds(5, 1, 0, 2);
+    private static final Bounds FOUR_OF_FIVE = new Bounds(5, 1, 0, 2, true);
 
-    static Stream<Bounds> listBounds() {
+static Stream<Bounds> listBounds() {
         String property = System.getProperty("hopproof.bounds");
         if (property == null) {
-            return Stream.of(THREE, FIVE, FIVE_WITH_TWO_RESTARTS);
+            return Stream.of(THREE, FIVE, FIVE_WITH_TWO_RESTARTS, FOUR_OF_FIVE);
         }
         int[] values =
                 Stream.of(property.split(",")).mapToInt(Integer::parseInt).toArray();
-        return Stream.of(new Bounds(values[0], values[1], values[2], values[3]));
+        return Stream.of(new Bounds(values[0], values[1], values[2], values[3], values[4] == 1));
     }
 
     @ParameterizedTest
@@ -66,7 +67,9 @@ class RecoveryModelTest {
                 Arguments.of("marker", THREE, real, Defect.MARKER_IGNORES_ENTRIES),
                 Arguments.of("vote", THREE, real, Defect.VOTES_IN_STORED_TERM),
                 Arguments.of("vote", FIVE, real, Defect.NO_VOTE_FENCE),
-                Arguments.of("probes", FIVE_WITH_TWO_RESTARTS, real, Defect.NO_SECOND_ROUND));
+                Arguments.of("probes", FIVE_WITH_TWO_RESTARTS, real, Defect.NO_SECOND_ROUND),
+       Arguments.of("term", FOUR_OF_FIVE, real, Defect.NO_TERM_FENCE),
+       Arguments.of("count", FOUR_OF_FIVE, real, Defect.BARE_MAJORITY));
     }
 
     private static Adopt adoptNewestLog(Map<Fingerprint, Probe> probes) {

@@ -31,6 +31,10 @@ class RecoveryRuleTest {
 
     /** Decides for replica 0. */
     private static RecoveryRule.Decision decideFor(State... states) {
+return RecoveryRule.decideSafely(getKey(0), createProbes(states));
+}
+
+private static Map<Fingerprint, Probe> createProbes(State... states) {
         List<HostRecord> voters = IntStream.range(0, states.length)
                 .mapToObj(index -> new HostRecord(new Address("127.0.0.1", index), getKey(index)))
                 .toList();
@@ -48,7 +52,7 @@ class RecoveryRuleTest {
                                 state.equals(EMPTY) ? List.of() : voters));
             }
         }
-        return RecoveryRule.decideSafely(getKey(0), probes);
+        return probes;
     }
 
     @Test
@@ -93,5 +97,25 @@ class RecoveryRuleTest {
         assertThat(decideFor(EMPTY, EMPTY, EMPTY)).isInstanceOf(Wait.class);
         assertThat(decideFor(EMPTY, EMPTY, new State(LEADER, 2, 2, 20))).isInstanceOf(Wait.class);
         assertThat(decideFor(EMPTY, EMPTY, new State(FORCED, 9, 9, 21))).isEqualTo(new Adopt(getKey(2), 9, true));
+    }
+
+    private static RecoveryRule.Decision decideWithoutAll(int oldDiskCount, State... states) {
+        return RecoveryRule.decideWithoutAll(getKey(0), createProbes(states), oldDiskCount);
+    }
+
+    @Test
+    void absentAndEmptyReplicasTogetherLeaveOneDiskMoreThanAMajority() {
+        State newest = new State(ACTIVE, 3, 2, 20);
+
+        assertThat(decideWithoutAll(1, OLD, OLD, newest, OLD, UNREACHABLE)).isEqualTo(new Adopt(getKey(2), 3, true));
+        assertThat(decideWithoutAll(1, OLD, OLD, newest, EMPTY, UNREACHABLE)).isInstanceOf(Wait.class);
+        assertThat(decideWithoutAll(1, OLD, OLD, newest, UNREACHABLE)).isInstanceOf(Wait.class);
+        assertThat(decideWithoutAll(1, OLD, newest, UNREACHABLE)).isInstanceOf(Wait.class);
+    }
+
+    @Test
+    void bareMajorityIsEnoughOnlyIfNoDiskIsOld() {
+        assertThat(decideWithoutAll(0, OLD, OLD, UNREACHABLE)).isEqualTo(new Adopt(getKey(0), 1, true));
+        assertThat(decideWithoutAll(0, OLD, EMPTY, UNREACHABLE)).isInstanceOf(Wait.class);
     }
 }

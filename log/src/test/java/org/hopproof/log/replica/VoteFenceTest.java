@@ -19,12 +19,12 @@ class VoteFenceTest {
             group.stop(1, 2);
             Consensus voter = group.getReplica(0).consensus;
             long oldToken = requestVote(group, 0, 0);
-            voter.answerProbe(group.records.get(2).fingerprint(), 42).join();
+            voter.answerProbe(group.records.get(2).fingerprint(), 42, 0).join();
 
             long newToken = requestVote(group, 1000, oldToken);
             assertThat(readTerm(voter)).isLessThan(1000);
 
-            voter.answerProbe(group.records.get(2).fingerprint(), 42).join();
+            voter.answerProbe(group.records.get(2).fingerprint(), 42, 0).join();
             requestVote(group, 1000, newToken);
             assertThat(readTerm(voter)).isGreaterThanOrEqualTo(1000);
         }
