@@ -126,7 +126,7 @@ final class LogReplaceCommand implements Callable<Integer> {
     }
 
     /** Omits the replicas that do not answer. */
-static List<ReplicaStatus> readStatuses(RemoteLogClient client, List<HostRecord> replicas) {
+    static List<ReplicaStatus> readStatuses(RemoteLogClient client, List<HostRecord> replicas) {
         List<CompletableFuture<ReplicaStatus>> statuses = replicas.stream()
                 .map(replica -> client.readStatus(replica).exceptionally(failure -> null))
                 .toList();

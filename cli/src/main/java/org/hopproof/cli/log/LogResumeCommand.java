@@ -1,17 +1,17 @@
 package org.hopproof.cli.log;
 
-import org.hopproof.log.client.RemoteLogClient;
-import org.jspecify.annotations.Nullable;
-import java.util.concurrent.CompletionException;
-import java.util.concurrent.CompletableFuture;
-import org.hopproof.log.wire.ReplicaStatus;
-import java.util.List;
-import java.util.ArrayList;
-import org.hopproof.net.rpc.RpcException;
-import java.util.concurrent.TimeUnit;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeUnit;
 import org.hopproof.cli.member.ReportOptions;
+import org.hopproof.log.client.RemoteLogClient;
+import org.hopproof.log.wire.ReplicaStatus;
+import org.hopproof.net.rpc.RpcException;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
@@ -24,8 +24,9 @@ import picocli.CommandLine.Mixin;
             LogResumeCommand.RISK
         })
 final class LogResumeCommand implements Callable<Integer> {
-    static final String RISK = "Nothing is lost unless a running replica's disk was restored from a backup or a snapshot,"
-            + " or dropped synced writes. In that case, acknowledged changes that only the absent replicas hold are lost.";
+    static final String RISK =
+            "Nothing is lost unless a running replica's disk was restored from a backup or a snapshot,"
+                    + " or dropped synced writes. In that case, acknowledged changes that only the absent replicas hold are lost.";
 
     private static final long TIMEOUT_SECONDS = 120;
     private static final long POLL_INTERVAL_MILLIS = 200;
@@ -43,14 +44,17 @@ final class LogResumeCommand implements Callable<Integer> {
         try (RemoteLogClient client = operator.connect()) {
             ReplicaStatus leader = findLeader(client);
             if (leader != null) {
-                report.printReport(new Report(false, leader.height(), ""), "The log has a leader; nothing was changed.");
+                report.printReport(
+                        new Report(false, leader.height(), ""), "The log has a leader; nothing was changed.");
                 return ExitCode.OK;
             }
             requestResume(client);
             waitForLeader(client);
-long height = client.sync().join().getHeight();
-            report.printReport(new Report(true, height, RISK), "The log has resumed at height " + height + ".\n" + RISK
-                    + "\nReplace a replica that will not return with 'log replace'.");
+            long height = client.sync().join().getHeight();
+            report.printReport(
+                    new Report(true, height, RISK),
+                    "The log has resumed at height " + height + ".\n" + RISK
+                            + "\nReplace a replica that will not return with 'log replace'.");
         }
         return ExitCode.OK;
     }
@@ -83,9 +87,11 @@ long height = client.sync().join().getHeight();
     private static void waitForLeader(RemoteLogClient client) throws IOException, InterruptedException {
         long deadline = System.nanoTime() + TimeUnit.SECONDS.toNanos(TIMEOUT_SECONDS);
         while (System.nanoTime() - deadline < 0) {
-            if (findLeader(client) != null) { return; }
+            if (findLeader(client) != null) {
+                return;
+            }
 
-TimeUnit.MILLISECONDS.sleep(POLL_INTERVAL_MILLIS);
+            TimeUnit.MILLISECONDS.sleep(POLL_INTERVAL_MILLIS);
         }
         throw new IOException("the log has no leader after " + TIMEOUT_SECONDS + " s; see 'log status'");
     }

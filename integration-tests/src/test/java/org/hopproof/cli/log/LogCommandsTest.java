@@ -1,6 +1,5 @@
 package org.hopproof.cli.log;
 
-import org.hopproof.net.FileTrees;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.hopproof.net.Polling.waitUntil;
@@ -28,6 +27,7 @@ import org.hopproof.log.replica.LogReplica;
 import org.hopproof.log.replica.ReplicaConfig;
 import org.hopproof.net.Address;
 import org.hopproof.net.Environment;
+import org.hopproof.net.FileTrees;
 import org.hopproof.net.HostRecord;
 import org.hopproof.net.Identity;
 import org.hopproof.net.Json;
@@ -93,7 +93,7 @@ class LogCommandsTest {
     }
 
     /** Starts replicas 0 to 2, creates replica 3, and returns the addresses of all four. */
-private List<String> createFederation() throws Exception {
+    private List<String> createFederation() throws Exception {
         List<String> addresses = new ArrayList<>();
         try (PortBlock ports = PortBlock.reserve(4)) {
             for (int index = 0; index < 4; index++) {
@@ -204,7 +204,8 @@ private List<String> createFederation() throws Exception {
         createFederation();
         Object[] resume = {"resume", "--federation", root.resolve("federation.toml")};
         runCommand(new FederationCommand(), "list-asns", "--federation", root.resolve("federation.toml"), "64500");
-        assertThat(runCommand(new LogCommand(), resume).get("resumed").asBoolean()).isFalse();
+        assertThat(runCommand(new LogCommand(), resume).get("resumed").asBoolean())
+                .isFalse();
         stopReplicas();
         replicas.clear();
         FileTrees.delete(root.resolve("run"));
@@ -212,14 +213,16 @@ private List<String> createFederation() throws Exception {
         startReplica(0);
         assertThatThrownBy(() -> runCommand(new LogCommand(), resume)).hasMessageContaining("only 1 of 3 replicas");
         startReplica(1);
-        waitUntil(() -> replicas.stream().allMatch(replica -> replica.getStatus().detail().contains("'log resume'")));
+        waitUntil(() -> replicas.stream()
+                .allMatch(replica -> replica.getStatus().detail().contains("'log resume'")));
         JsonNode report = runCommand(new LogCommand(), resume);
 
         assertThat(report.get("height").asInt()).isEqualTo(1);
         assertThat(report.get("risk").asText()).contains("restored from a backup");
     }
 
-    @Test void asnListReadsNumbersRangesAndLinks() throws IOException {
+    @Test
+    void asnListReadsNumbersRangesAndLinks() throws IOException {
         AsnList list = new AsnList();
         list.addFile(Files.writeString(
                 root.resolve("asns"), "\uFEFF# comment\r\nAS7 # name\r\n\r\n3 - AS4\r\n9|7|-1|bgp\r\n1.0\r\n"));

@@ -9,7 +9,6 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
-import org.hopproof.lab.cluster.PortBlock;
 import org.hopproof.log.client.RemoteLogClient;
 import org.hopproof.log.directory.Admission;
 import org.hopproof.log.directory.Command;
@@ -18,8 +17,6 @@ import org.hopproof.log.directory.Directory;
 import org.hopproof.log.directory.Federation;
 import org.hopproof.log.directory.NetworkKeys;
 import org.hopproof.log.directory.SigningKey;
-import org.hopproof.log.replica.LogReplica;
-import org.hopproof.log.replica.ReplicaConfig;
 import org.hopproof.net.Address;
 import org.hopproof.net.Environment;
 import org.hopproof.net.HostRecord;
@@ -46,9 +43,6 @@ public final class LogBench implements AutoCloseable {
             double failoverMillis,
             double restartMillis) {}
 
-    private final SigningKey federationKey = SigningKey.generate();
-    private final List<ReplicaConfig> configs = new ArrayList<>();
-    private final List<LogReplica> replicas = new ArrayList<>();
     private final List<RemoteLogClient> clients = new ArrayList<>();
     private final List<NetworkKeys> keys;
     private final List<Identity> identities;
@@ -65,7 +59,14 @@ public final class LogBench implements AutoCloseable {
     }
 
     public Report runPhases(Path directory, int replicaCount) throws IOException {
-        Federation federation = startReplicas(directory, replicaCount);
+        try (LocalReplicas replicas = new LocalReplicas(directory, replicaCount)) {
+            return runPhases(replicas);
+        }
+    }
+
+    private Report runPhases(LocalReplicas replicas) throws IOException {
+        Federation federation = replicas.federation;
+        SigningKey federationKey = replicas.federationKey;
         for (int host = 0; host < identities.size(); host++) {
             Map<Integer, NetworkKeys> hosted = new HashMap<>();
             getNetworks(host).forEach(index -> hosted.put(index + 1, keys.get(index)));
@@ -90,16 +91,13 @@ public final class LogBench implements AutoCloseable {
             double singleCommitMillis = measureMillis(
                     () -> IntStream.range(0, SAMPLE_COUNT).forEach(sample -> commitOnce(current, 2 + sample)));
 
-            int leader = IntStream.range(0, replicaCount)
-                    .filter(index -> replicas.get(index).isLeader())
-                    .findFirst()
-                    .orElse(0);
-            replicas.get(leader).close();
+            int leader = replicas.findLeader();
+            replicas.getReplica(leader).close();
             double failoverMillis = measureMillis(() -> commitOnce(current, 2 + SAMPLE_COUNT));
             return new Report(
                     keys.size(),
                     clients.size(),
-                    replicaCount,
+                    federation.replicas().size(),
                     admitMillis,
                     bindMillis,
                     commitMillis,
@@ -107,48 +105,16 @@ public final class LogBench implements AutoCloseable {
                     1000.0 * SAMPLE_COUNT * clients.size() / syncMillis,
                     singleCommitMillis / SAMPLE_COUNT,
                     failoverMillis,
-                    restartReplica(leader, current));
+                    restartReplica(replicas, leader, current));
         }
-    }
-
-    private Federation startReplicas(Path directory, int replicaCount) throws IOException {
-        List<HostRecord> records = new ArrayList<>();
-        Path federationFile = directory.resolve("federation.toml");
-        try (PortBlock ports = PortBlock.reserve(replicaCount)) {
-            for (int index = 0; index < replicaCount; index++) {
-                ReplicaConfig config = new ReplicaConfig(
-                        new Address("127.0.0.1", ports.takePort()),
-                        federationFile,
-                        directory.resolve(index + ".pem"),
-                        directory.resolve("data-" + index));
-                Identity identity = Identity.generate();
-                identity.save(config.identityFile());
-                configs.add(config);
-                records.add(new HostRecord(config.listen(), identity.getFingerprint()));
-            }
-        }
-        Federation federation = Federation.of(federationKey.getPublicKey(), records);
-        federation.save(federationFile);
-        for (ReplicaConfig config : configs) {
-            LogReplica.bootstrap(config);
-            replicas.add(startReplica(config));
-        }
-        return federation;
-    }
-
-    private static LogReplica startReplica(ReplicaConfig config) throws IOException {
-        return LogReplica.start(
-                config, Environment.SYSTEM, config.dataDirectory().resolveSibling("run"));
     }
 
     /** Returns the time from the start until the replica serves a read. */
-    private double restartReplica(int index, Directory known) throws IOException {
-        Federation only = Federation.of(
-                federationKey.getPublicKey(),
-                List.of(known.getFederation().replicas().get(index)));
-        try (RemoteLogClient client = RemoteLogClient.createForOperator(only, federationKey, Environment.SYSTEM)) {
+    private static double restartReplica(LocalReplicas replicas, int index, Directory known) throws IOException {
+        try (RemoteLogClient client = RemoteLogClient.createForOperator(
+                replicas.getFederationWith(index), replicas.federationKey, Environment.SYSTEM)) {
             long startNanos = System.nanoTime();
-            replicas.set(index, startReplica(configs.get(index)));
+            replicas.restartReplica(index);
             client.sync(known).join();
             return (System.nanoTime() - startNanos) / 1e6;
         }
@@ -201,6 +167,5 @@ public final class LogBench implements AutoCloseable {
     @Override
     public void close() {
         clients.forEach(RemoteLogClient::close);
-        replicas.forEach(LogReplica::close);
     }
 }

@@ -102,7 +102,8 @@ final class Consensus implements Transport, AutoCloseable {
         raftClock = scaledClock;
         return runOnThread(() -> {
                     RaftImage image = applyMinTerm(recovered);
-try { file.replaceImage(image);
+                    try {
+                        file.replaceImage(image);
                     } catch (IOException e) {
                         throw new UncheckedIOException(e);
                     }
@@ -180,29 +181,33 @@ try { file.replaceImage(image);
      * the term is that of a forced recovery, which this replica must notice and adopt instead.
      */
     CompletableFuture<Void> raiseTerm(int term) {
-        return CompletableFuture.runAsync(() -> {
-            if (term <= file.getTerm() || ForcedRecovery.isForcedTerm(file.getTerm(), term)) {
-                return;
-            }
-            minTerm = Math.max(minTerm, term);
-            RaftNode active = findNode();
-            if (active != null) {
-                // Raft takes the term of a vote request, and denies the vote to a log that is older than any.
-                active.handle(RaftCodec.FACTORY.createVoteRequestBuilder()
-                        .setGroupId(RaftCodec.GROUP_ID)
-                        .setSender(self)
-                        .setTerm(term)
-                        .setLastLogTerm(-1)
-                        .setLastLogIndex(-1)
-                        .setSticky(false)
-                        .build());
-            }
-        }, thread::execute);
+        return CompletableFuture.runAsync(
+                () -> {
+                    if (term <= file.getTerm() || ForcedRecovery.isForcedTerm(file.getTerm(), term)) {
+                        return;
+                    }
+                    minTerm = Math.max(minTerm, term);
+                    RaftNode active = findNode();
+                    if (active != null) {
+                        // Raft takes the term of a vote request, and denies the vote to a log that is older than any.
+                        active.handle(RaftCodec.FACTORY
+                                .createVoteRequestBuilder()
+                                .setGroupId(RaftCodec.GROUP_ID)
+                                .setSender(self)
+                                .setTerm(term)
+                                .setLastLogTerm(-1)
+                                .setLastLogIndex(-1)
+                                .setSticky(false)
+                                .build());
+                    }
+                },
+                thread::execute);
     }
 
     CompletableFuture<Probe> readProbe() {
         return runOnThread(() -> {
-            RaftImage image = applyMinTerm(file.getImage()); return Probe.of(getCondition(image), image);
+            RaftImage image = applyMinTerm(file.getImage());
+            return Probe.of(getCondition(image), image);
         });
     }
 
@@ -222,7 +227,8 @@ try { file.replaceImage(image);
     /** Reads the state in a later task than the fence, because a vote request that has passed it may still be queued. */
     CompletableFuture<Recovery.Answer> answerProbe(Fingerprint prober, long proberIncarnation, int proberMinTerm) {
         return CompletableFuture.runAsync(() -> fence.recordProbe(prober, proberIncarnation), thread::execute)
-                .thenCompose(ignored -> raiseTerm(proberMinTerm)).thenCompose(ignored -> readProbe())
+                .thenCompose(ignored -> raiseTerm(proberMinTerm))
+                .thenCompose(ignored -> readProbe())
                 .thenApply(probe -> new Recovery.Answer(probe, incarnation));
     }
 

@@ -76,7 +76,7 @@ public final class LogReplica implements AutoCloseable {
             Executors.newFixedThreadPool(2, new DefaultThreadFactory("log-verifier", true));
     private final CompletableFuture<Void> stopped = new CompletableFuture<>();
     private final CompletableFuture<Void> recovered = new CompletableFuture<>();
-private final Fingerprint self;
+    private final Fingerprint self;
     private final DataDirectory data;
     private final Transport clientTransport;
     private final Transport replicaTransport;
@@ -215,7 +215,7 @@ private final Fingerprint self;
                 return;
             }
             recovered.complete(null);
-stateMachine.prepareReplay(image);
+            stateMachine.prepareReplay(image);
             consensus
                     .activate(image, internals.entriesPerSnapshot(), environment.clock())
                     .get();

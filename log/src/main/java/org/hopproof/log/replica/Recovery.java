@@ -1,15 +1,15 @@
 package org.hopproof.log.replica;
 
-import java.util.Queue;
-import java.util.concurrent.ConcurrentLinkedQueue;
 import io.netty.buffer.ByteBuf;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
@@ -100,7 +100,7 @@ final class Recovery {
     @Nullable
     RaftImage recoverImage(CompletableFuture<?> stopped) throws IOException, InterruptedException, ExecutionException {
         for (int poll = 1; !stopped.isDone(); poll++) {
-latestAnswers.put(self, new Answer(consensus.readProbe().get(), consensus.incarnation));
+            latestAnswers.put(self, new Answer(consensus.readProbe().get(), consensus.incarnation));
             latestAnswers.values().forEach(answer -> addReplicas(answer.probe().voters()));
             Map<Fingerprint, Answer> answers = Map.copyOf(latestAnswers);
             RecoveryRule.Decision decision = decideRecovery(answers);
@@ -123,8 +123,11 @@ latestAnswers.put(self, new Answer(consensus.readProbe().get(), consensus.incarn
                     return image.withTerm(adopt.term());
                 }
             } else if (decision instanceof RecoveryRule.Wait wait) {
-                waitCause = wait.cause() + (decideWithoutAll(answers, 0) instanceof RecoveryRule.Adopt
-                        && decideWithoutAll(answers, 1) instanceof RecoveryRule.Wait ? "; see also 'log resume'" : "");
+                waitCause = wait.cause()
+                        + (decideWithoutAll(answers, 0) instanceof RecoveryRule.Adopt
+                                        && decideWithoutAll(answers, 1) instanceof RecoveryRule.Wait
+                                ? "; see also 'log resume'"
+                                : "");
             }
             knownReplicas.values().forEach(this::sendProbe);
             if (poll % POLLS_PER_REPORT == 0) {
@@ -164,19 +167,28 @@ latestAnswers.put(self, new Answer(consensus.readProbe().get(), consensus.incarn
     }
 
     /** Raises each replica of {@code first} to {@link #fenceTerm}, and returns the new answers of those that are there. */
-    private Map<Fingerprint, Answer> fenceReplicas(Map<Fingerprint, Answer> first) throws InterruptedException, ExecutionException {
+    private Map<Fingerprint, Answer> fenceReplicas(Map<Fingerprint, Answer> first)
+            throws InterruptedException, ExecutionException {
         if (fenceTerm == 0) {
-            fenceTerm = 1 + first.values().stream().mapToInt(answer -> answer.probe().term()).max().orElseThrow();
+            fenceTerm = 1
+                    + first.values().stream()
+                            .mapToInt(answer -> answer.probe().term())
+                            .max()
+                            .orElseThrow();
         }
         consensus.raiseTerm(fenceTerm).get();
         Map<Fingerprint, Answer> second = repeatProbes(first, fenceTerm);
-        second.entrySet().removeIf(entry -> !entry.getKey().equals(self) && entry.getValue().probe().term() < fenceTerm);
+        second.entrySet()
+                .removeIf(entry ->
+                        !entry.getKey().equals(self) && entry.getValue().probe().term() < fenceTerm);
         second.put(self, new Answer(consensus.readProbe().get(), consensus.incarnation));
         return second;
     }
 
     private static Map<Fingerprint, Probe> getProbes(Map<Fingerprint, Answer> answers) {
-        return answers.entrySet().stream().collect(Collectors.toMap(Map.Entry::getKey, entry -> entry.getValue().probe()));
+        return answers.entrySet().stream()
+                .collect(Collectors.toMap(
+                        Map.Entry::getKey, entry -> entry.getValue().probe()));
     }
 
     private RecoveryRule.Decision decideRecovery(Map<Fingerprint, Answer> answers) {
@@ -186,13 +198,15 @@ latestAnswers.put(self, new Answer(consensus.readProbe().get(), consensus.incarn
 
     private RecoveryRule.Decision decideWithoutAll(Map<Fingerprint, Answer> answers, int toleratedCount) {
         Map<Fingerprint, Probe> probes = getProbes(answers);
-        return RecoveryRule.requireListedMajority(RecoveryRule.decideWithoutAll(self, probes, toleratedCount), listedReplicas, probes);
+        return RecoveryRule.requireListedMajority(
+                RecoveryRule.decideWithoutAll(self, probes, toleratedCount), listedReplicas, probes);
     }
 
     /** Returns a new answer from each replica of {@code first} that has not restarted since. */
     private Map<Fingerprint, Answer> repeatProbes(Map<Fingerprint, Answer> first, int minTerm) {
-        Map<Fingerprint, Answer> second = new ConcurrentHashMap<>(Map.of(self, Objects.requireNonNull(first.get(self))));
-first.entrySet().stream()
+        Map<Fingerprint, Answer> second =
+                new ConcurrentHashMap<>(Map.of(self, Objects.requireNonNull(first.get(self))));
+        first.entrySet().stream()
                 .filter(entry -> !entry.getKey().equals(self))
                 .map(entry -> callProbe(Objects.requireNonNull(knownReplicas.get(entry.getKey())), minTerm)
                         .handle((answer, failure) -> answer != null
@@ -206,7 +220,8 @@ first.entrySet().stream()
     }
 
     private CompletableFuture<Answer> callProbe(HostRecord replica, int minTerm) {
-        byte[] request = Binary.encode(output -> output.writeLong(consensus.incarnation).writeInt(minTerm));
+        byte[] request =
+                Binary.encode(output -> output.writeLong(consensus.incarnation).writeInt(minTerm));
         return peers.getConnection(replica).call(Method.PROBE, request, Answer::readFrom);
     }
 
@@ -216,7 +231,8 @@ first.entrySet().stream()
         if (!key.equals(self) && (inFlight == null || inFlight.isDone())) {
             probesInFlight.put(
                     key,
-                    callProbe(replica, 0).handle((answer, failure) ->
+                    callProbe(replica, 0)
+                            .handle((answer, failure) ->
                                     answer == null ? latestAnswers.remove(key) : latestAnswers.put(key, answer)));
         }
     }

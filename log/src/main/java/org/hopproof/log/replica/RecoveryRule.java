@@ -51,7 +51,7 @@ interface RecoveryRule {
         if (own.condition() == Probe.Condition.CURRENT) {
             return new Adopt(self, own.term());
         }
-        
+
         for (Map.Entry<Fingerprint, Probe> candidate : probes.entrySet()) {
             if (isConfirmedLeader(candidate.getValue(), probes)) {
                 return new Adopt(
@@ -59,7 +59,7 @@ interface RecoveryRule {
             }
         }
         Map.Entry<Fingerprint, Probe> newest = findNewest(self, probes);
-List<HostRecord> voters = newest.getValue().voters();
+        List<HostRecord> voters = newest.getValue().voters();
         if (voters.isEmpty()) {
             return new Wait(
                     "no reachable replica has data; for a new federation, stop each replica and run 'log bootstrap'");
@@ -97,8 +97,8 @@ List<HostRecord> voters = newest.getValue().voters();
                 .toList();
         int requiredCount = voters.size() / 2 + 1 + oldDiskCount;
         if (readable.size() < requiredCount) {
-            return new Wait("only " + readable.size() + " of " + voters.size() + " replicas answer with a readable disk, and "
-                    + requiredCount + " must");
+            return new Wait("only " + readable.size() + " of " + voters.size()
+                    + " replicas answer with a readable disk, and " + requiredCount + " must");
         }
         if (2 * readable.stream().filter(Probe::isActive).count() > voters.size()) {
             return new Wait("a majority of the replicas is active, and elects a leader by itself");
@@ -116,7 +116,8 @@ List<HostRecord> voters = newest.getValue().voters();
                 Map.Entry.<Fingerprint, Probe>comparingByValue(Probe.LOG_ORDER)
                         .thenComparing(entry -> !entry.getValue().voters().isEmpty())
                         .thenComparing(entry -> entry.getValue().condition() == Probe.Condition.FORCED)
-                        .thenComparing(Comparator.comparing(entry -> entry.getKey().equals(self))));
+                        .thenComparing(
+                                Comparator.comparing(entry -> entry.getKey().equals(self))));
     }
 
     /**

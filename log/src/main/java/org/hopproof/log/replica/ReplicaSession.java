@@ -83,12 +83,12 @@ final class ReplicaSession implements RpcServer.Session<Method> {
                 encodeResponse(replica.writes.submitTransactions(opened, payload), EntryCodec::writeResults);
             case READ_BLOCKS -> clients.serveRead(opened, () -> readBlocks(payload));
             case RESUME -> {
-        if (opened.account() != ClientLimits.OPERATOR_ACCOUNT) {
-            throw new RpcException(RpcException.Code.DENIED, "only the federation operator may send " + method);
-        }
-        yield replica.requestResume().thenApply(ignored -> Unpooled.EMPTY_BUFFER);
-    }
-    case READ_DIGEST -> clients.serveDigest(opened, payload);
+                if (opened.account() != ClientLimits.OPERATOR_ACCOUNT) {
+                    throw new RpcException(RpcException.Code.DENIED, "only the federation operator may send " + method);
+                }
+                yield replica.requestResume().thenApply(ignored -> Unpooled.EMPTY_BUFFER);
+            }
+            case READ_DIGEST -> clients.serveDigest(opened, payload);
             case STATUS ->
                 clients.serveRead(opened, () -> readStatus(opened.account() == ClientLimits.OPERATOR_ACCOUNT));
             default -> throw new RpcException(RpcException.Code.DENIED, "a client may not send " + method);

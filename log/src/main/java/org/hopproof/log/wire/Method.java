@@ -29,5 +29,6 @@ public enum Method {
     TRANSACT,
     /** For replicas. A list of hashes; the response has the first of their ciphertexts. */
     READ_CIPHERTEXTS,
-/** For the federation operator. Makes a recovering replica continue with a bare majority; the response is empty. */
-RESUME }
+    /** For the federation operator. Makes a recovering replica continue with a bare majority; the response is empty. */
+    RESUME
+}

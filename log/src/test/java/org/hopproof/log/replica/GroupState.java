@@ -59,7 +59,9 @@ final class GroupState {
             copy.hasMarker = hasMarker;
             copy.isInSecondRound = isInSecondRound;
             copy.unchangedPeers = unchangedPeers;
-            copy.fenceTerm = fenceTerm; copy.minTerm = minTerm; copy.lastWrittenTerm = lastWrittenTerm;
+            copy.fenceTerm = fenceTerm;
+            copy.minTerm = minTerm;
+            copy.lastWrittenTerm = lastWrittenTerm;
             copy.lastWrittenLog = lastWrittenLog;
             copy.probes = probes == null ? null : probes.clone();
             return copy;
@@ -67,7 +69,9 @@ final class GroupState {
 
         /** Packs the fields that do not name other replicas. */
         long packFields() {
-            int flags = fenceTerm << 9 | minTerm << 6 | role.ordinal() << 4
+            int flags = fenceTerm << 9
+                    | minTerm << 6
+                    | role.ordinal() << 4
                     | (isInSecondRound ? 8 : 0)
                     | (hasVoted ? 4 : 0)
                     | (isEmpty ? 2 : 0)

@@ -42,7 +42,10 @@ final class RecoveryModel {
         MARKER_IGNORES_ENTRIES,
         VOTES_IN_STORED_TERM,
         NO_VOTE_FENCE,
-        NO_SECOND_ROUND, NO_TERM_FENCE, BARE_MAJORITY }
+        NO_SECOND_ROUND,
+        NO_TERM_FENCE,
+        BARE_MAJORITY
+    }
 
     /** {@code violation} is the broken property and the schedule that led to it, or empty. */
     record Result(int stateCount, String violation) {}
@@ -229,7 +232,9 @@ final class RecoveryModel {
         self.hasMarker &= !isReboot;
         self.isEmpty = term < 0;
         self.log = log;
-        self.fenceTerm = 0; self.minTerm = 0; self.probes = new int[bounds.replicaCount()];
+        self.fenceTerm = 0;
+        self.minTerm = 0;
+        self.probes = new int[bounds.replicaCount()];
         self.probes[index] = encodeProbe(self);
         self.isInSecondRound = false;
         self.unchangedPeers = 0;
@@ -272,7 +277,8 @@ final class RecoveryModel {
                 condition == Condition.LOST ? List.of() : voters);
     }
 
-    private RecoveryRule.Decision decideRecovery(int index, int[] probes, boolean isWithoutAll) { List<Integer> input = IntStream.concat(IntStream.of(index, isWithoutAll ? 1 : 0), IntStream.of(probes))
+    private RecoveryRule.Decision decideRecovery(int index, int[] probes, boolean isWithoutAll) {
+        List<Integer> input = IntStream.concat(IntStream.of(index, isWithoutAll ? 1 : 0), IntStream.of(probes))
                 .boxed()
                 .toList();
         return decisions.computeIfAbsent(input, ignored -> {
@@ -280,7 +286,9 @@ final class RecoveryModel {
             IntStream.range(0, probes.length)
                     .filter(peer -> probes[peer] != 0)
                     .forEach(peer -> answers.put(keys.get(peer), decodeProbe(probes[peer])));
-            return isWithoutAll ? RecoveryRule.decideWithoutAll(keys.get(index), answers, defect == Defect.BARE_MAJORITY ? 0 : 1) : rule.decideRecovery(keys.get(index), answers);
+            return isWithoutAll
+                    ? RecoveryRule.decideWithoutAll(keys.get(index), answers, defect == Defect.BARE_MAJORITY ? 0 : 1)
+                    : rule.decideRecovery(keys.get(index), answers);
         });
     }
 
@@ -304,14 +312,18 @@ final class RecoveryModel {
                 addState(next);
             }
             if (decodeProbe(probes[index]).condition() == Condition.CURRENT) {
-                return; } } else if (bounds.decidesWithoutAll() && !self.isInSecondRound
+                return;
+            }
+        } else if (bounds.decidesWithoutAll()
+                && !self.isInSecondRound
                 && decideRecovery(index, probes, true) instanceof RecoveryRule.Adopt adopt) {
             addSecondRound(state, index, adopt.term() + 1);
         }
-        for (int peer = 0; peer < bounds.replicaCount(); peer++) { if (probes[peer] == 0 && (!self.isInSecondRound || (self.unchangedPeers >> peer & 1) != 0)) {
+        for (int peer = 0; peer < bounds.replicaCount(); peer++) {
+            if (probes[peer] == 0 && (!self.isInSecondRound || (self.unchangedPeers >> peer & 1) != 0)) {
                 GroupState next = new GroupState(state, "a probe is answered");
                 raiseTerm(next.replicas[peer], self.fenceTerm);
-next.replicas[index].probes[peer] = encodeProbe(next.replicas[peer]);
+                next.replicas[index].probes[peer] = encodeProbe(next.replicas[peer]);
                 next.replicas[index].unchangedPeers =
                         self.isInSecondRound ? self.unchangedPeers & ~(1 << peer) : self.unchangedPeers | 1 << peer;
                 if (defect != Defect.NO_VOTE_FENCE) {

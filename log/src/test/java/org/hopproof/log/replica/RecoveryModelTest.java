@@ -23,7 +23,7 @@ class RecoveryModelTest {
     private static final Bounds FIVE_WITH_TWO_RESTARTS = new Bounds(5, 1, 0, 2);
     private static final Bounds FOUR_OF_FIVE = new Bounds(5, 1, 0, 2, true);
 
-static Stream<Bounds> listBounds() {
+    static Stream<Bounds> listBounds() {
         String property = System.getProperty("hopproof.bounds");
         if (property == null) {
             return Stream.of(THREE, FIVE, FIVE_WITH_TWO_RESTARTS, FOUR_OF_FIVE);
@@ -68,8 +68,8 @@ static Stream<Bounds> listBounds() {
                 Arguments.of("vote", THREE, real, Defect.VOTES_IN_STORED_TERM),
                 Arguments.of("vote", FIVE, real, Defect.NO_VOTE_FENCE),
                 Arguments.of("probes", FIVE_WITH_TWO_RESTARTS, real, Defect.NO_SECOND_ROUND),
-       Arguments.of("term", FOUR_OF_FIVE, real, Defect.NO_TERM_FENCE),
-       Arguments.of("count", FOUR_OF_FIVE, real, Defect.BARE_MAJORITY));
+                Arguments.of("term", FOUR_OF_FIVE, real, Defect.NO_TERM_FENCE),
+                Arguments.of("count", FOUR_OF_FIVE, real, Defect.BARE_MAJORITY));
     }
 
     private static Adopt adoptNewestLog(Map<Fingerprint, Probe> probes) {

@@ -31,10 +31,10 @@ class RecoveryRuleTest {
 
     /** Decides for replica 0. */
     private static RecoveryRule.Decision decideFor(State... states) {
-return RecoveryRule.decideSafely(getKey(0), createProbes(states));
-}
+        return RecoveryRule.decideSafely(getKey(0), createProbes(states));
+    }
 
-private static Map<Fingerprint, Probe> createProbes(State... states) {
+    private static Map<Fingerprint, Probe> createProbes(State... states) {
         List<HostRecord> voters = IntStream.range(0, states.length)
                 .mapToObj(index -> new HostRecord(new Address("127.0.0.1", index), getKey(index)))
                 .toList();

@@ -1,17 +1,18 @@
 package org.hopproof.log.replica;
 
-import org.junit.jupiter.api.parallel.Execution;
-import java.io.IOException;
-import org.junit.jupiter.api.io.TempDir;
-import java.util.stream.IntStream;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.api.parallel.ExecutionMode;
-import org.hopproof.log.client.RemoteLogClient;
-import java.nio.file.Path;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.stream.IntStream;
+import org.hopproof.log.client.RemoteLogClient;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Replicas reboot, and one never returns. */
 @Execution(ExecutionMode.CONCURRENT)
@@ -32,7 +33,8 @@ class ResumeTest {
             group.cutLinks(3, 0, 1, 4);
             group.waitForLeader(0, 1, 4);
             RemoteLogClient client = group.connectOperator(0, 1, 4);
-            IntStream.rangeClosed(6, 20).forEach(asn -> client.appendAll(group.createListing(asn)).join());
+            IntStream.rangeClosed(6, 20)
+                    .forEach(asn -> client.appendAll(group.createListing(asn)).join());
             int[] rebooted = doAllReboot ? new int[] {0, 1, 2, 3} : new int[] {0, 1};
             group.stop(4);
             group.stop(rebooted);
@@ -41,7 +43,9 @@ class ResumeTest {
             group.healLinks();
             group.start(rebooted);
 
-            IntStream.range(0, 4).forEach(index -> assertThat(group.readFrom(index).getSize()).isEqualTo(20));
+            IntStream.range(0, 4)
+                    .forEach(
+                            index -> assertThat(group.readFrom(index).getSize()).isEqualTo(20));
         }
     }
 
@@ -51,7 +55,10 @@ class ResumeTest {
             LogReplica leader = group.getReplica(group.waitForLeader(0, 1, 2));
             int term = leader.getTerm() + 10;
 
-            Probe probe = leader.consensus.answerProbe(group.records.get(0).fingerprint(), 1, term).join().probe();
+            Probe probe = leader.consensus
+                    .answerProbe(group.records.get(0).fingerprint(), 1, term)
+                    .join()
+                    .probe();
 
             assertThat(probe.term()).isEqualTo(term);
             assertThat(probe.condition()).isEqualTo(Probe.Condition.ACTIVE);
@@ -64,18 +71,22 @@ class ResumeTest {
         try (TestGroup group = new TestGroup(root, 3)) {
             TestHost member = new TestHost(group, 1);
             group.listAsns(2, 5);
-            assertThatThrownBy(member.client.requestResume(group.records.get(0))::join).hasMessageContaining("only the federation operator");
+            assertThatThrownBy(member.client.requestResume(group.records.get(0))::join)
+                    .hasMessageContaining("only the federation operator");
             group.stop(0, 1, 2);
             group.reboot(0, 1);
             group.start(0);
-            assertThatThrownBy(group.connectOperator(0).requestResume(group.records.get(0))::join).hasMessageContaining("only 1 of 3 replicas");
+            assertThatThrownBy(group.connectOperator(0).requestResume(group.records.get(0))::join)
+                    .hasMessageContaining("only 1 of 3 replicas");
 
             group.start(1);
             for (int index = 0; index < 2; index++) {
                 group.assertKeepsRecovering(index, "'log resume'");
             }
             for (int index = 0; index < 2; index++) {
-                group.connectOperator(index).requestResume(group.records.get(index)).join();
+                group.connectOperator(index)
+                        .requestResume(group.records.get(index))
+                        .join();
             }
 
             assertThat(group.readFrom(0).getSize()).isEqualTo(5);
