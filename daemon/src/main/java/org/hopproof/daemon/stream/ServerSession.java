@@ -3,7 +3,6 @@ package org.hopproof.daemon.stream;
 import static org.hopproof.core.crypto.Sha256.INT;
 import static org.hopproof.core.crypto.Sha256.LONG;
 
-import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.util.concurrent.TimeUnit;
 import org.hopproof.core.path.Update;
 import org.hopproof.core.verdict.Reason;
@@ -28,8 +27,6 @@ final class ServerSession extends SessionScheduler.Client {
 
     /** A waiting frame has its arrival in place of the session id. */
     private static final int ARRIVAL_OFFSET = Frames.HEADER_LENGTH;
-
-    private static final long NO_REQUEST = -1;
 
     /** In place of a request id: the route has been refused, so its first verdict is a change. */
     private static final long RETRY = -2;
@@ -294,41 +291,24 @@ final class ServerSession extends SessionScheduler.Client {
     }
 
     private final class WatchedRoutes extends Binding {
-        /** By local route id, the unsigned request id or {@link #RETRY} of each announce that has no result yet. */
-        private final Long2LongOpenHashMap requestIds = new Long2LongOpenHashMap();
-
-        /** The announce that the verifier is handling. It enters {@link #requestIds} only if its result comes later. */
-        private long currentRequestId = NO_REQUEST;
-
-        private long currentLocalId;
-        private long currentRouteId;
-
-        WatchedRoutes() {
-            requestIds.defaultReturnValue(NO_REQUEST);
-        }
+        /** By local route id, an unsigned request id or {@link #RETRY}. */
+        private final PendingAnnounces pending = new PendingAnnounces();
 
         void announce(long requestId, long routeId, Update update, int arrivalMillis) {
-            VerifierSession batchSession = getBatchSession(arrivalMillis);
-            currentLocalId = partitioner.toLocalId(routeId);
-            supersedeAnnounce(currentLocalId, routeId);
-            currentRouteId = routeId;
-            currentRequestId = requestId;
-            batchSession.announce(currentLocalId, update);
-            if (currentRequestId != NO_REQUEST) {
-                requestIds.put(currentLocalId, requestId);
-                currentRequestId = NO_REQUEST;
-            }
+            long localId = partitioner.toLocalId(routeId);
+            reportSuperseded(pending.addRequest(localId, requestId), routeId);
+            getBatchSession(arrivalMillis).announce(localId, update);
         }
 
         void withdraw(long routeId, int arrivalMillis) {
-            VerifierSession batchSession = getBatchSession(arrivalMillis);
             long localId = partitioner.toLocalId(routeId);
-            supersedeAnnounce(localId, routeId);
-            batchSession.withdraw(localId);
+            if (pending.mayHaveSeen(localId)) {
+                reportSuperseded(pending.removeRequest(localId), routeId);
+                getBatchSession(arrivalMillis).withdraw(localId);
+            }
         }
 
-        private void supersedeAnnounce(long localId, long routeId) {
-            long requestId = requestIds.remove(localId);
+        private void reportSuperseded(long requestId, long routeId) {
             if (requestId >= 0) {
                 writeRouteResult(requestId, routeId, SUPERSEDED);
             }
@@ -337,12 +317,7 @@ final class ServerSession extends SessionScheduler.Client {
         @Override
         public void onVerdict(long localId, Result result) {
             refundIfCached();
-            if (currentRequestId != NO_REQUEST && localId == currentLocalId) {
-                writeRouteResult(currentRequestId, currentRouteId, result);
-                currentRequestId = NO_REQUEST;
-            } else {
-                writeRouteResult(requestIds.remove(localId), partitioner.toRouteId(partition, localId), result);
-            }
+            writeRouteResult(pending.removeRequest(localId), partitioner.toRouteId(partition, localId), result);
         }
 
         @Override
