@@ -331,6 +331,16 @@ final class ServerSession extends SessionScheduler.Client {
         }
 
         @Override
+        public boolean acceptsStaleMark() {
+            return group.acceptsStaleMark();
+        }
+
+        @Override
+        public void onStaleMark(boolean isSet) {
+            group.writeStaleMark(id, isSet);
+        }
+
+        @Override
         public boolean isCongested() {
             return group.flow.isCongested();
         }

@@ -89,6 +89,19 @@ final class SessionGroup {
         }
     }
 
+    boolean acceptsStaleMark() {
+        return version >= Frames.STALE_MARK_VERSION;
+    }
+
+    void writeStaleMark(int sessionId, boolean isSet) {
+        try {
+            Frames.writeStaleMark(output.getBuffer(), sessionId, isSet);
+            output.flush();
+        } catch (RuntimeException | Error e) {
+            reportFailure(e);
+        }
+    }
+
     /** Throws nothing, because the caller is a verifier in the middle of its own work. */
     void writeFrame(int type, int sessionId, int requestId, long routeId, Result result) {
         if (flow.isClosed()) {

@@ -60,6 +60,11 @@ class StreamClientTest implements StreamListener {
     }
 
     @Override
+    public void onStaleMark(boolean isSet) {
+        events.add(new Event("mark", isSet ? 1 : 0, new Result()));
+    }
+
+    @Override
     public void onSessionLost(String cause) {
         events.add(new Event("lost", 0, Result.refuse(Reason.NONE, cause)));
     }
@@ -154,6 +159,28 @@ class StreamClientTest implements StreamListener {
         assertThat(takeEvent("change", 5).verdict).isEqualTo(Verdict.INVALID);
         loop.execute(session::close);
         waitUntil(() -> fixture.verifiers.get(0).getOpenSessionCount() == 0);
+    }
+
+    @Test
+    void getsOneStaleMarkForAllPartitionsAndOnlyOnRequest() throws Exception {
+        StreamSession plainSession = openSession(LONG_TIMEOUT);
+        loop.execute(() -> plainSession.announce(0, 0, createUpdate(10)));
+        takeEvent("result", 0);
+        assertThat(fixture.verifiers.get(0).setStaleMark(true)).isZero();
+        loop.execute(() -> {
+            Fingerprint fingerprint = StreamFixture.IDENTITY.getFingerprint();
+            StreamSession session = new StreamClient(transport, loop, fixture.server.getAddress(), fingerprint, LONG_TIMEOUT, true)
+                    .openSession(1, "secret-1", this);
+            IntStream.range(0, 4096).forEach(routeId -> session.announce(0, routeId, createUpdate(10)));
+        });
+        for (int count = 0; count < 4096; count++) {
+            takeEvent("result", 0);
+        }
+
+        assertThat(fixture.verifiers.get(0).setStaleMark(true)).isGreaterThan(1);
+        takeEvent("mark", 1);
+        fixture.verifiers.get(0).setStaleMark(false);
+        takeEvent("mark", 0);
     }
 
     @Test
