@@ -48,8 +48,30 @@ public final class ResultCodec {
     public static void writeFrame(
             ByteBuf output, int version, int type, int sessionId, int requestId, long routeId, Result result) {
         byte[] bytes = getStagingArray(result);
-        INT.set(bytes, Frames.HEADER_LENGTH, sessionId);
-        int offset = Frames.HEADER_LENGTH + Integer.BYTES;
+        int length = putFrame(bytes, 0, version, type, sessionId, requestId, routeId, result);
+        output.writeBytes(bytes, 0, length);
+        if (hasVariablePart(result)) {
+            int start = output.writerIndex() - length;
+            writeVariablePart(output, result);
+            Frames.endFrame(output, start, type);
+        }
+    }
+
+    /** Returns whether {@code result} has a detail text or evidence, which only {@link #writeFrame} writes. */
+    public static boolean hasVariablePart(Result result) {
+        return result.detail != null || !result.evidence.isEmpty();
+    }
+
+    /** Returns the most bytes that {@link #putFrame} writes for {@code result}. */
+    public static int getMaxFixedLength(Result result) {
+        return MAX_PREFIX_LENGTH + HEAD_LENGTH + getHopsLength(result.hopCount, true);
+    }
+
+    /** Like {@link #writeFrame}, without the variable part, into {@code bytes} at {@code start}. Returns the frame's end. */
+    public static int putFrame(
+            byte[] bytes, int start, int version, int type, int sessionId, int requestId, long routeId, Result result) {
+        INT.set(bytes, start + Frames.HEADER_LENGTH, sessionId);
+        int offset = start + Frames.HEADER_LENGTH + Integer.BYTES;
         if (type != Frames.VERDICT_CHANGE) {
             INT.set(bytes, offset, requestId);
             offset += Integer.BYTES;
@@ -58,18 +80,13 @@ public final class ResultCodec {
             LONG.set(bytes, offset, routeId);
             offset += Long.BYTES;
         }
-        int length = putFixedPart(bytes, offset, version, result);
-        INT.set(bytes, 0, type << 24 | (length - Frames.HEADER_LENGTH));
-        output.writeBytes(bytes, 0, length);
-        if (result.detail != null || !result.evidence.isEmpty()) {
-            int start = output.writerIndex() - length;
-            writeVariablePart(output, result);
-            Frames.endFrame(output, start, type);
-        }
+        int end = putFixedPart(bytes, offset, version, result);
+        INT.set(bytes, start, type << 24 | (end - start - Frames.HEADER_LENGTH));
+        return end;
     }
 
     private static byte[] getStagingArray(Result result) {
-        return StagingArray.getArray(MAX_PREFIX_LENGTH + HEAD_LENGTH + getHopsLength(result.hopCount, true));
+        return StagingArray.getArray(getMaxFixedLength(result));
     }
 
     private static int getHopsLength(int hopCount, boolean hasAspaAnswers) {

@@ -36,6 +36,7 @@ final class RequestLoop {
     final Update update = new Update();
 
     final byte[] frame = new byte[Frames.HEADER_LENGTH + Frames.MAX_REQUEST_BODY_LENGTH];
+    final ResultStage resultStage = new ResultStage();
     private byte[] batchFrames = {};
 
     private final Queue<Runnable> batches = new ConcurrentLinkedQueue<>();

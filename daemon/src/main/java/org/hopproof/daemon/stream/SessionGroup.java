@@ -95,6 +95,7 @@ final class SessionGroup {
 
     void writeStaleMark(int sessionId, boolean isSet) {
         try {
+            loop.resultStage.drainFrames();
             Frames.writeStaleMark(output.getBuffer(), sessionId, isSet);
             output.flush();
         } catch (RuntimeException | Error e) {
@@ -108,7 +109,16 @@ final class SessionGroup {
             return;
         }
         try {
-            ResultCodec.writeFrame(output.getBuffer(), version, type, sessionId, requestId, routeId, result);
+            ResultStage stage = loop.resultStage;
+            int maxLength = ResultCodec.getMaxFixedLength(result);
+            if (ResultCodec.hasVariablePart(result) || maxLength > stage.bytes.length) {
+                stage.drainFrames();
+                ResultCodec.writeFrame(output.getBuffer(), version, type, sessionId, requestId, routeId, result);
+            } else {
+                stage.reserveBytes(this, maxLength);
+                stage.length = ResultCodec.putFrame(
+                        stage.bytes, stage.length, version, type, sessionId, requestId, routeId, result);
+            }
             // The flush runs after the loop's current work, so that the bursts of many verifiers share one write.
             if (!isFlushScheduled) {
                 loop.eventLoop.execute(flushTask);
@@ -119,8 +129,18 @@ final class SessionGroup {
         }
     }
 
+    /** Throws nothing, because the caller may be writing for another connection. */
+    void appendFrames(byte[] frames, int length) {
+        try {
+            output.getBuffer(length).writeBytes(frames, 0, length);
+        } catch (RuntimeException | Error e) {
+            reportFailure(e);
+        }
+    }
+
     private void flushOutput() {
         isFlushScheduled = false;
+        loop.resultStage.drainFrames();
         output.flush();
     }
 }
