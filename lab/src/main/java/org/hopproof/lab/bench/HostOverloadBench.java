@@ -51,7 +51,7 @@ public final class HostOverloadBench {
     private static final double RECOVERY_SECONDS = 1;
     private static final double NORMAL_SECONDS = 1;
     private static final int UPDATES_PER_THREAD_SECOND = 400_000;
-    private static final Duration PROGRESS_TIMEOUT = Duration.ofSeconds(10);
+    private static final Duration PROGRESS_TIMEOUT = Duration.ofSeconds(30);
 
     private final Topology topology;
     private final long seed;
