@@ -8,6 +8,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import org.hopproof.daemon.NodeConfig;
 import org.hopproof.daemon.NodeDaemon;
+import org.hopproof.daemon.warmup.WarmUp;
 import org.hopproof.net.Environment;
 import org.hopproof.net.TaskGuard;
 import org.slf4j.Logger;
@@ -23,8 +24,17 @@ public final class NodeCommand implements Callable<Integer> {
     @Option(names = "--config", required = true, paramLabel = "FILE", description = "The node's TOML configuration.")
     private Path configFile;
 
+    @Option(names = "--warm-up-only", hidden = true, description = "Exits after a warm-up, without opening any data.")
+    private boolean isWarmUpOnly;
+
     @Override
     public Integer call() throws IOException {
+        if (isWarmUpOnly) {
+            try (WarmUp warmUp = new WarmUp(NodeConfig.load(configFile), Environment.SYSTEM)) {
+                warmUp.start().join();
+            }
+            return ExitCode.OK;
+        }
         TaskGuard.enableHalt();
         NodeDaemon daemon = NodeDaemon.start(NodeConfig.load(configFile), Environment.SYSTEM);
         Thread shutdownHook = new Thread(() -> stopDaemon(daemon), "shutdown");

@@ -33,6 +33,7 @@ class VectorAllocationTest {
                         Path.of(System.getProperty("java.home"), "bin", "java").toString(),
                         "@../packaging/conf/compiler.jvm.options",
                         "@../packaging/conf/multicore.jvm.options",
+                        "@../packaging/conf/large-jit.jvm.options",
                         "-Xbatch",
                         "-cp",
                         System.getProperty("java.class.path"),

@@ -29,28 +29,30 @@ import org.slf4j.LoggerFactory;
  * Has the JIT compiler compile the hot path before real traffic needs it, by loading a {@link PrivateFederation} until
  * the compiler is idle or the time is up. The host is not ready before that. A failure costs only the warm-up. Thread-safe.
  *
- * <p>Each round has new connections and a policy change, and the verifiers keep losing their cached answers. The rounds
+ * <p>On a large machine each round has new connections and a policy change, and the verifiers keep losing their cached answers. The rounds
  * share one federation, because starting one would take most of a small machine's time.
  */
 public final class WarmUp implements AutoCloseable {
     /** As in the launcher script. */
-    public static final boolean IS_SMALL_MACHINE = Runtime.getRuntime().availableProcessors() < 4;
+    public static final boolean IS_SMALL_MACHINE = Runtime.getRuntime().availableProcessors() < 8;
 
     private static final Logger LOG = LoggerFactory.getLogger(WarmUp.class);
     private static final int NON_MEMBER_COUNT = 800;
+    private static final int MIN_PRE_TOUCH_CORE_COUNT = 4;
     private static final int HTTP_UPDATE_COUNT = 200;
-    private static final long ROUND_NANOS = TimeUnit.SECONDS.toNanos(1);
+    private static final long ROUND_NANOS = TimeUnit.MILLISECONDS.toNanos(IS_SMALL_MACHINE ? 500 : 1_000);
 
     /** The compiler's time in a round below which it is idle. On a small machine it includes the waits for a core. */
     private static final long IDLE_COMPILATION_MILLIS =
             Math.max(200, 25L * Runtime.getRuntime().availableProcessors());
 
-    private static final long MIN_DECIDED_COUNT = 50_000;
+    private static final long MIN_DECIDED_COUNT = IS_SMALL_MACHINE ? 80_000 : 50_000;
 
     /** The earlier rounds leave the compiler to the code that runs for each update, which every interface needs first. */
     private static final int FIRST_FULL_ROUND = IS_SMALL_MACHINE ? 2 : 0;
 
-    private static final int STEPS_PER_ROUND = 20;
+    private static final int STEPS_PER_ROUND = IS_SMALL_MACHINE ? 10 : 20;
+    private static final int STEPS_PER_EVICTION = IS_SMALL_MACHINE ? 5 : 1;
 
     /** Real traffic above this count in a step needs the cores, and trains the compiler by itself. */
     private static final int MAX_REAL_REQUESTS_PER_STEP = 250;
@@ -97,7 +99,8 @@ public final class WarmUp implements AutoCloseable {
 
     /** Like {@link #start}, and also prepares the heap for a mass reset of {@code networkCount} networks. */
     public CompletableFuture<Void> startForNetworks(int networkCount) {
-        preTouchedNetworkCount = IS_SMALL_MACHINE ? 0 : networkCount;
+        preTouchedNetworkCount =
+                Runtime.getRuntime().availableProcessors() < MIN_PRE_TOUCH_CORE_COUNT ? 0 : networkCount;
         return start();
     }
 
@@ -142,7 +145,6 @@ public final class WarmUp implements AutoCloseable {
                         tables = RouterWarmUp.encodeTables(config, tokens);
                     }
                     runRound(federation.getDaemon().getHost(), load, tables, round++, endNanos);
-                    load.reconnect();
                     compilationMillis = readCompilationMillis() - previousMillis;
                     decidedCount = load.getDecidedCount();
                     LOG.debug(
@@ -165,21 +167,41 @@ public final class WarmUp implements AutoCloseable {
             throws IOException, InterruptedException {
         try (RouterWarmUp routers = new RouterWarmUp(host)) {
             routers.sendTables(tables);
-            Policy changed = WarmUpTopology.createChangedPolicy(round);
-            getNode(host, changed.asn()).getProver().setPolicy(changed);
+            if (!IS_SMALL_MACHINE || round == FIRST_FULL_ROUND) {
+                load.reconnect();
+                Policy changed = WarmUpTopology.createChangedPolicy(round);
+                getNode(host, changed.asn()).getProver().setPolicy(changed);
+            }
             long stepNanos = Math.min(ROUND_NANOS, endNanos - System.nanoTime()) / STEPS_PER_ROUND;
             for (int step = 1;
                     step <= STEPS_PER_ROUND && !isHostBusy && !stopped.await(stepNanos, TimeUnit.NANOSECONDS);
                     step++) {
                 checkRealTraffic();
-                host.getNodes().forEach(Node::evictAnswers);
-                load.setSingleUpdates(
-                        round >= FIRST_FULL_ROUND && step >= STEPS_PER_ROUND / 2 && step < STEPS_PER_ROUND);
-                if (step == STEPS_PER_ROUND / 4) {
+                if (step % STEPS_PER_EVICTION == 0) {
+                    host.getNodes().forEach(Node::evictAnswers);
+                }
+                load.setPattern(selectPattern(step, load.getDecidedCount()));
+                boolean isSpikeDue = IS_SMALL_MACHINE
+                        ? !load.hasSentSpike() && load.getDecidedCount() > MIN_DECIDED_COUNT / 3
+                        : step == STEPS_PER_ROUND / 4;
+                if (isSpikeDue) {
                     load.sendSpike();
                 }
             }
         }
+    }
+
+    /**
+     * A small machine compiles only the code that runs for each update. Once that has reached the compiler's thresholds, any
+     * more load would take the cores from the compiler.
+     */
+    private static WarmUpLoad.Pattern selectPattern(int step, long decidedCount) {
+        if (IS_SMALL_MACHINE) {
+            return decidedCount < MIN_DECIDED_COUNT ? WarmUpLoad.Pattern.LARGE_BURSTS : WarmUpLoad.Pattern.LOW_RATE;
+        }
+        return step >= STEPS_PER_ROUND / 2 && step < STEPS_PER_ROUND
+                ? WarmUpLoad.Pattern.SINGLE_UPDATES
+                : WarmUpLoad.Pattern.MIXED_BURSTS;
     }
 
     private void checkRealTraffic() {

@@ -15,14 +15,31 @@ import org.hopproof.net.Transport;
 
 /** Sends the warm-up's routes over the stream protocol, in bursts of varying size, until it is closed. */
 final class WarmUpLoad implements AutoCloseable {
-    private static final int WINDOW_SIZE = 1024;
-    private static final int MAX_BURST_SIZE = 1024;
+    /** The time between two bursts, and the most updates of one. */
+    enum Pattern {
+        /** One burst in four has the full range. */
+        MIXED_BURSTS(1_000, 1_024),
+        /** Exercises the code that runs once for each read, write or pass of an event loop. */
+        SINGLE_UPDATES(50, 1),
+        /** Spends little time in that code. */
+        LARGE_BURSTS(5_000, 1_024),
+        /** The compiler drops a queued method that has not been called for 50 ms. */
+        LOW_RATE(20_000, 128);
 
+        private final int intervalMicros;
+        private final int maxBurstSize;
+
+        Pattern(int intervalMicros, int maxBurstSize) {
+            this.intervalMicros = intervalMicros;
+            this.maxBurstSize = maxBurstSize;
+        }
+    }
+
+    private static final int MIN_WINDOW_SIZE = 64;
+    private static final int WINDOW_SIZE = 1024;
     private static final int BURSTS_PER_LARGE_BURST = 4;
-    private static final int BURST_INTERVAL_MICROS = 1000;
-    private static final int SINGLE_UPDATE_INTERVAL_MICROS = 50;
-    private static final int SPIKE_GROWTH = WarmUp.IS_SMALL_MACHINE ? 500 : 4_000;
-    private static final int ROUTE_IDS_PER_VERIFIER = 128;
+    private static final int SPIKE_GROWTH = WarmUp.IS_SMALL_MACHINE ? 40_000 : 4_000;
+    private static final int ROUTE_IDS_PER_VERIFIER = 1024;
 
     private final Transport transport = new Transport("warm-up-load", 1, Transport.Interceptor.NONE);
     private final EventLoop eventLoop = transport.getNextEventLoop();
@@ -35,7 +52,7 @@ final class WarmUpLoad implements AutoCloseable {
     private List<StreamSession> sessions = List.of();
     private int pendingCount;
     private int spikeCount;
-    private volatile boolean sendsSingleUpdates;
+    private volatile Pattern pattern = Pattern.MIXED_BURSTS;
 
     WarmUpLoad(PrivateFederation federation, WarmUpTokens tokens) {
         this.tokens = tokens;
@@ -66,19 +83,18 @@ final class WarmUpLoad implements AutoCloseable {
     }
 
     private void sendBurst() {
-        int burstSize = 1 + random.nextInt(random.nextInt(BURSTS_PER_LARGE_BURST) == 0 ? MAX_BURST_SIZE : 16);
-        sendUpdates(Math.min(sendsSingleUpdates ? 1 : burstSize, WINDOW_SIZE - pendingCount));
+        Pattern current = pattern;
+        boolean isSmall = current == Pattern.MIXED_BURSTS && random.nextInt(BURSTS_PER_LARGE_BURST) > 0;
+        // The window opens with the verdicts, since interpreted code would let a full one time out.
+        int windowSize = (int) Math.min(WINDOW_SIZE, MIN_WINDOW_SIZE + decidedCount.get() / 8);
+        sendUpdates(Math.min(1 + random.nextInt(isSmall ? 16 : current.maxBurstSize), windowSize - pendingCount));
         if (!eventLoop.isShuttingDown()) {
-            eventLoop.schedule(
-                    this::sendBurst,
-                    sendsSingleUpdates ? SINGLE_UPDATE_INTERVAL_MICROS : BURST_INTERVAL_MICROS,
-                    TimeUnit.MICROSECONDS);
+            eventLoop.schedule(this::sendBurst, current.intervalMicros, TimeUnit.MICROSECONDS);
         }
     }
 
-    /** Single updates exercise the code that runs once for each read, write or pass of an event loop. */
-    void setSingleUpdates(boolean isEnabled) {
-        sendsSingleUpdates = isEnabled;
+    void setPattern(Pattern newPattern) {
+        pattern = newPattern;
     }
 
     /**
@@ -86,7 +102,12 @@ final class WarmUpLoad implements AutoCloseable {
      * overload here, and is not discarded for them in the first reset.
      */
     void sendSpike() {
-        eventLoop.execute(() -> sendUpdates(++spikeCount * SPIKE_GROWTH));
+        int updateCount = ++spikeCount * SPIKE_GROWTH;
+        eventLoop.execute(() -> sendUpdates(updateCount));
+    }
+
+    boolean hasSentSpike() {
+        return spikeCount > 0;
     }
 
     private void sendUpdates(int updateCount) {
@@ -101,7 +122,7 @@ final class WarmUpLoad implements AutoCloseable {
                 continue;
             }
             pendingCount++;
-            if (operation < 6) {
+            if (operation < 11) {
                 session.announce(0, random.nextInt(ROUTE_IDS_PER_VERIFIER), update);
             } else {
                 session.verify(0, update, false);

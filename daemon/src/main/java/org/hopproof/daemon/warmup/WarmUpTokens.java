@@ -25,7 +25,7 @@ final class WarmUpTokens {
 
     /** Most routes get both halves of each token. The others get the first half or nothing, and cause live questions. */
     void attachTokens(SplittableRandom random, int verifier, Update update) {
-        int variant = random.nextInt(32);
+        int variant = random.nextInt(WarmUp.IS_SMALL_MACHINE ? 128 : 32);
         for (int index = 0; variant > 0 && index < update.pathLength; index++) {
             int sender = update.path[index];
             int receiver = index == 0 ? verifier : update.path[index - 1];

@@ -15,6 +15,10 @@ final class WarmUpTopology {
     static final int MEMBER_COUNT = WarmUp.IS_SMALL_MACHINE ? 32 : 128;
     private static final int CORE_COUNT = WarmUp.IS_SMALL_MACHINE ? 4 : 8;
     private static final int TRANSIT_COUNT = 5 * MEMBER_COUNT / 16;
+
+    /** Each leak may open an incident, whose code a small machine has no time to compile. */
+    private static final int ROUTES_PER_LEAK = WarmUp.IS_SMALL_MACHINE ? 100 : 25;
+
     private static final int FIRST_STUB = CORE_COUNT + TRANSIT_COUNT + 1;
 
     static final List<Policy> POLICIES = createPolicies();
@@ -54,7 +58,7 @@ final class WarmUpTopology {
                 : new Policy(policy.asn(), new int[] {policy.providers()[0]}, policy.peers(), policy.customers());
     }
 
-    /** Fills the cleared {@code update} with a route of any role, leaked one time in 25, and returns its verifier. */
+    /** Fills the cleared {@code update} with a route of any role, sometimes a leaked one, and returns its verifier. */
     static int drawRoute(SplittableRandom random, Update update) {
         // The chain runs from the verifier up to the core and down to the origin.
         int verifier = 1 + random.nextInt(MEMBER_COUNT);
@@ -69,7 +73,7 @@ final class WarmUpTopology {
         for (int count = random.nextInt(4) == 0 ? 3 : 1; count > 0; count--) {
             update.addAsn(origin);
         }
-        if (random.nextInt(25) == 0) {
+        if (random.nextInt(ROUTES_PER_LEAK) == 0) {
             int otherProvider = getProvider(origin, transit == getProvider(origin, 0) ? 1 : 0);
             update.addAsn(otherProvider);
             addIrregularHops(random, otherProvider, update);

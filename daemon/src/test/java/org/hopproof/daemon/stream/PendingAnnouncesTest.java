@@ -31,6 +31,7 @@ class PendingAnnouncesTest {
             }
         }
 
-        expected.forEach((routeId, requestId) -> assertThat(pending.removeRequest(routeId)).isEqualTo(requestId));
+        expected.forEach((routeId, requestId) ->
+                assertThat(pending.removeRequest(routeId)).isEqualTo(requestId));
     }
 }

@@ -68,7 +68,9 @@ final class ScriptedVerifier implements Verifier {
 
     /** Sets or clears the stale mark of each session that accepts it, and returns their number. */
     long setStaleMark(boolean isSet) {
-        List<Session> accepting = sessions.stream().filter(session -> session.listener.acceptsStaleMark()).toList();
+        List<Session> accepting = sessions.stream()
+                .filter(session -> session.listener.acceptsStaleMark())
+                .toList();
         accepting.forEach(session -> session.eventLoop.execute(() -> session.listener.onStaleMark(isSet)));
         return accepting.size();
     }

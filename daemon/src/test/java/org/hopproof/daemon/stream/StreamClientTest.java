@@ -169,7 +169,8 @@ class StreamClientTest implements StreamListener {
         assertThat(fixture.verifiers.get(0).setStaleMark(true)).isZero();
         loop.execute(() -> {
             Fingerprint fingerprint = StreamFixture.IDENTITY.getFingerprint();
-            StreamSession session = new StreamClient(transport, loop, fixture.server.getAddress(), fingerprint, LONG_TIMEOUT, true)
+            StreamSession session = new StreamClient(
+                            transport, loop, fixture.server.getAddress(), fingerprint, LONG_TIMEOUT, true)
                     .openSession(1, "secret-1", this);
             IntStream.range(0, 4096).forEach(routeId -> session.announce(0, routeId, createUpdate(10)));
         });

@@ -37,6 +37,8 @@ public final class JvmOptions {
 
     // As in the launcher script.
     private static final int MIN_MULTICORE_COUNT = 4;
+    private static final int MIN_LARGE_JIT_COUNT = 8;
+    private static final int MIN_COMPILER_COUNT = 3;
     private static final int MAX_COMPILER_COUNT = 32;
 
     private JvmOptions() {}
@@ -68,11 +70,12 @@ public final class JvmOptions {
         if (kind == ProcessKind.RELAY) {
             command.addAll(readOptions("relay.jvm.options"));
         }
-        if (kind == ProcessKind.HOST && coreCount >= MIN_MULTICORE_COUNT) {
-            command.addAll(readOptions("multicore.jvm.options"));
-            command.add("-XX:CICompilerCount=" + Math.min(coreCount, MAX_COMPILER_COUNT));
-        } else if (kind == ProcessKind.HOST) {
-            command.addAll(readOptions("small.jvm.options"));
+        if (kind == ProcessKind.HOST) {
+            command.add("-XX:CICompilerCount=" + Math.max(MIN_COMPILER_COUNT, Math.min(coreCount, MAX_COMPILER_COUNT)));
+            command.addAll(
+                    readOptions(coreCount >= MIN_LARGE_JIT_COUNT ? "large-jit.jvm.options" : "small-jit.jvm.options"));
+            command.addAll(
+                    readOptions(coreCount >= MIN_MULTICORE_COUNT ? "multicore.jvm.options" : "small.jvm.options"));
         }
         if (sharesMachine) {
             command.add("-Xmx" + heapBytes / MIB + "m");
