@@ -10,7 +10,9 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.hopproof.log.proto.LogProto;
 import org.hopproof.log.register.CiphertextHash;
+import org.hopproof.log.register.Register;
 import org.hopproof.log.register.RegisterQuery;
+import org.hopproof.log.register.RegisterTable;
 import org.hopproof.log.storage.CiphertextStore;
 import org.hopproof.log.wire.Messages;
 import org.hopproof.log.wire.Method;
@@ -32,8 +34,10 @@ final class CiphertextFetcher {
     private final Fingerprint self;
     private final PeerConnections peers;
     private final CiphertextStore store;
+    private final DirectoryFeed feed;
 
-    CiphertextFetcher(Fingerprint self, PeerConnections peers, CiphertextStore store) {
+    CiphertextFetcher(Fingerprint self, PeerConnections peers, CiphertextStore store, DirectoryFeed feed) {
+        this.feed = feed;
         this.self = self;
         this.peers = peers;
         this.store = store;
@@ -51,11 +55,22 @@ final class CiphertextFetcher {
         return isAnswered;
     }
 
+    /** Returns the lost ciphertexts that no later write has replaced. */
+    List<CiphertextStore.Key> listMissing() {
+        RegisterTable registers = feed.getState().registers();
+        return store.listMissing().stream()
+                .filter(key -> {
+                    Register register = registers.findRegister(key.asn());
+                    return register != null && register.hash().equals(key.hash());
+                })
+                .toList();
+    }
+
     /** Fetches what a damaged disk has lost, from those {@code replicas} that answer. */
     void repairStore(List<HostRecord> replicas) throws IOException {
         for (HostRecord replica : replicas) {
             if (!replica.fingerprint().equals(self)) {
-                fetchCiphertexts(store.listMissing(), replica);
+                fetchCiphertexts(listMissing(), replica);
             }
         }
     }

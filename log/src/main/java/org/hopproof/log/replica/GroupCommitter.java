@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class GroupCommitter implements AutoCloseable {
     /** What one relay may spend on passing blocks to its hosts: under half of the 4.7 Gbit/s that it is sized for. */
-    private static final long RELAY_BYTES_PER_SECOND = 256L << 20;
+    static final long RELAY_BYTES_PER_SECOND = 256L << 20;
 
     /** 10 ms at 100,000 ASNs. */
     private static final long INTERVAL_NANOS_PER_ASN = 100;
@@ -31,24 +31,26 @@ final class GroupCommitter implements AutoCloseable {
     private static final long LIMITED_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
     /** Several, so that a proposal does not wait a whole round trip between the replicas for the previous entry. */
-    private static final int MAX_UNCOMMITTED_COUNT = 4;
+    static final int MAX_UNCOMMITTED_COUNT = 4;
 
     private final ScheduledExecutorService thread =
             Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory("log-committer", true));
     private final ProposalQueue queue = new ProposalQueue(System.nanoTime());
     private final Consensus consensus;
     private final DirectoryFeed feed;
+    private final long relayBytesPerSecond;
     private int uncommittedCount;
     private boolean isPaused;
 
-    GroupCommitter(Consensus consensus, DirectoryFeed feed) {
+    GroupCommitter(Consensus consensus, DirectoryFeed feed, long relayBytesPerSecond) {
+        this.relayBytesPerSecond = relayBytesPerSecond;
         this.consensus = consensus;
         this.feed = feed;
     }
 
     /** Returns the rate of members' commands that the relays can pass on to every host. */
-    static long getPublicBytesPerSecond(int relayCount, int hostCount) {
-        return RELAY_BYTES_PER_SECOND * Math.max(1, relayCount) / Math.max(1, hostCount);
+    private long computePublicBytesPerSecond(Directory directory) {
+        return relayBytesPerSecond * Math.max(1, directory.countSharedRelays()) / Math.max(1, directory.getHostCount());
     }
 
     /** Replicates {@code proposal} through the leader, wherever it is, and returns the result of each request. */
@@ -78,7 +80,7 @@ final class GroupCommitter implements AutoCloseable {
             return;
         }
         Directory directory = feed.getDirectory();
-        long rate = getPublicBytesPerSecond(directory.countSharedRelays(), directory.getHostCount());
+        long rate = computePublicBytesPerSecond(directory);
         List<ProposalQueue.Waiting> entry = queue.takeEntry(System.nanoTime(), rate);
         List<ProposalQueue.Waiting> expired = queue.takeExpired(System.nanoTime());
         if (!expired.isEmpty()) {

@@ -46,11 +46,20 @@ public final class LogReplica implements AutoCloseable {
 
     /** The parts that tests replace. */
     record Internals(
-            int entriesPerSnapshot, RecoveryRule recoveryRule, RaftFile.Syncer syncer, LongConsumer entryObserver) {
+            int entriesPerSnapshot,
+            RecoveryRule recoveryRule,
+            RaftFile.Syncer syncer,
+            LongConsumer entryObserver,
+            long relayBytesPerSecond) {
         static final Internals DEFAULT = new Internals(8192, RecoveryRule::decideSafely, RaftFile.Syncer.FDATASYNC);
 
         Internals(int entriesPerSnapshot, RecoveryRule recoveryRule, RaftFile.Syncer syncer) {
             this(entriesPerSnapshot, recoveryRule, syncer, index -> {});
+        }
+
+        Internals(
+                int entriesPerSnapshot, RecoveryRule recoveryRule, RaftFile.Syncer syncer, LongConsumer entryObserver) {
+            this(entriesPerSnapshot, recoveryRule, syncer, entryObserver, GroupCommitter.RELAY_BYTES_PER_SECOND);
         }
     }
 
@@ -110,11 +119,11 @@ public final class LogReplica implements AutoCloseable {
                 .findFirst()
                 .orElse(new HostRecord(config.listen(), self));
         historyFetcher = new HistoryFetcher(self, peers, history);
-        ciphertextFetcher = new CiphertextFetcher(self, peers, ciphertexts);
+        ciphertextFetcher = new CiphertextFetcher(self, peers, ciphertexts, feed);
         consensus =
                 new Consensus(record, data.raftFile(), stateMachine, peers, historyFetcher, ciphertextFetcher, stopped);
         clients = new ClientService(consensus, feed, ciphertexts, reader, ciphertextReader, environment.clock());
-        committer = new GroupCommitter(consensus, feed);
+        committer = new GroupCommitter(consensus, feed, internals.relayBytesPerSecond());
         writes = new WriteService(clients, consensus, committer, feed, verifier);
         recovery = new Recovery(
                 self,

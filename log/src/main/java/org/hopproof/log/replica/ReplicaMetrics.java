@@ -38,7 +38,7 @@ final class ReplicaMetrics {
         metrics.addGauge(
                 "replica_lacks_ciphertexts",
                 "1 if a register's ciphertext is lost and not yet fetched again.",
-                replica.ciphertexts.listMissing().isEmpty() ? 0 : 1);
+                replica.ciphertextFetcher.listMissing().isEmpty() ? 0 : 1);
         replica.clients.collectMetrics(metrics);
         replica.writes.collectMetrics(metrics);
     }

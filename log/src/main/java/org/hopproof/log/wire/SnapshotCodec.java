@@ -1,8 +1,11 @@
 package org.hopproof.log.wire;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import java.util.List;
+import java.util.concurrent.ForkJoinTask;
+import java.util.stream.IntStream;
 import org.hopproof.log.directory.Directory;
 import org.hopproof.log.proto.LogProto;
 import org.hopproof.log.register.LogState;
@@ -16,20 +19,35 @@ import org.hopproof.net.Binary;
  */
 public final class SnapshotCodec {
     private static final byte MARKER = -1;
+    private static final int PART_SIZE = 1024;
 
     private SnapshotCodec() {}
 
+    /** Uses several threads, since the Raft thread waits for it and sends no heartbeat meanwhile. */
     public static byte[] encodeState(LogState state) {
-        LogProto.RegisterList.Builder registers = LogProto.RegisterList.newBuilder();
-        state.registers()
-                .listRegisters()
-                .forEach(register -> registers.addRegisters(RegisterCodec.encodeRegister(register)));
-        return Binary.encode(output -> {
-            if (registers.getRegistersCount() > 0) {
-                Binary.writeBytes(output.writeByte(MARKER), registers.build().toByteArray());
-            }
-            state.directory().writeTo(output);
-        });
+        ForkJoinTask<byte[]> directory = ForkJoinTask.adapt(() -> Binary.encode(state.directory()::writeTo))
+                .fork();
+        List<Register> registers = state.registers().listRegisters();
+        byte[][] parts = IntStream.range(0, (registers.size() + PART_SIZE - 1) / PART_SIZE)
+                .parallel()
+                .mapToObj(part -> encodeRegisters(
+                        registers.subList(part * PART_SIZE, Math.min(registers.size(), (part + 1) * PART_SIZE))))
+                .toArray(byte[][]::new);
+        if (parts.length == 0) {
+            return directory.join();
+        }
+        ByteBuf list = Unpooled.wrappedBuffer(parts.length, parts);
+        ByteBuf header = Unpooled.buffer().writeByte(MARKER).writeInt(list.readableBytes());
+        return ByteBufUtil.getBytes(Unpooled.wrappedBuffer(header, list, Unpooled.wrappedBuffer(directory.join())));
+    }
+
+    /** The concatenation of several encoded lists is the list of all their registers. */
+    private static byte[] encodeRegisters(List<Register> registers) {
+        return LogProto.RegisterList.newBuilder()
+                .addAllRegisters(
+                        registers.stream().map(RegisterCodec::encodeRegister).toList())
+                .build()
+                .toByteArray();
     }
 
     public static LogState decodeState(byte[] snapshot) {

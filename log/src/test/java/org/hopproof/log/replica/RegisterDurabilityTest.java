@@ -141,6 +141,7 @@ class RegisterDurabilityTest {
         for (int index = 0; index < 3; index++) {
             assertThat(host.findMismatches(index)).containsExactly(1);
             assertThat(host.readRegistersFrom(index)).containsEntry(1, new RegisterRead.Unreadable(hash));
+            assertThat(group.getReplica(index).ciphertextFetcher.listMissing()).hasSize(1);
         }
 
         host.submitAll(
@@ -151,15 +152,17 @@ class RegisterDurabilityTest {
     }
 
     @Test
-    void replacedCiphertextIsDeletedAfterTwoSnapshots() {
+    void replacedCiphertextIsDeletedByLaterSnapshotsAndNoOtherIs() {
         CiphertextHash replaced = host.createQuery(1).knownHash();
-        host.writeRegisters(1, NETWORK_COUNT);
 
-        for (int index = 0; index < 3; index++) {
-            assertThat(host.findMismatches(index)).isEmpty();
-        }
-        assertThat(group.getReplica(group.waitForLeader(0, 1, 2)).ciphertexts.findCiphertext(1, replaced))
-                .isNull();
+        TestGroup.waitUntil("every replica has deleted it", () -> {
+            host.writeRegisters(1, 5);
+            return IntStream.range(0, 3)
+                    .allMatch(index -> group.getReplica(index).ciphertexts.findCiphertext(1, replaced) == null);
+        });
+
+        IntStream.range(0, 3)
+                .forEach(index -> assertThat(host.findMismatches(index)).isEmpty());
     }
 
     @Test

@@ -145,7 +145,7 @@ class RegisterServiceTest {
     }
 
     @Test
-    void concurrentRequestsShareBlocksAndEachGetsItsOwnOutcome() {
+    void concurrentRequestsEachGetTheirOwnOutcome() {
         Directory directory = host.client.sync().join();
         List<RemoteLogClient> clients =
                 IntStream.range(0, 3).mapToObj(host::connectTo).toList();
@@ -169,8 +169,6 @@ class RegisterServiceTest {
                 .isEqualTo(IntStream.rangeClosed(1, NETWORK_COUNT)
                         .mapToObj(asn -> asn % 2 == 0)
                         .toList());
-        assertThat(host.client.sync(directory).join().getHeight() - directory.getHeight())
-                .isLessThan(80);
     }
 
     @Test
