@@ -1,5 +1,6 @@
 package org.hopproof.relay;
 
+import org.hopproof.relay.bundle.LookupFrames;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import java.io.IOException;
@@ -36,7 +37,10 @@ abstract class BundleHost extends Link {
     @Override
     protected void handleBundleFrame(ByteBuf frame) throws IOException {
         int operation = frame.getByte(Frames.TYPE) == Frames.BUNDLES ? BundleFrames.getOperation(frame) : -1;
-        if (operation == BundleFrames.READ) {
+        if (frame.getByte(Frames.TYPE) == Frames.LOOKUP_RESULTS) {
+            sendControl(Frames.createHeader(Frames.LOOKUPS)
+                    .setInt(LookupFrames.RECEIPT, frame.getInt(LookupFrames.RECEIPT)));
+        } else if (operation == BundleFrames.READ) {
             BundleFrames.Chunk chunk = BundleFrames.readChunk(frame);
             Bundle bundle = bundlesByAsn.get(chunk.header().getProver());
             sendControl(BundleFrames.createReadReply(chunk, bundle == null ? List.of() : List.of(bundle)));

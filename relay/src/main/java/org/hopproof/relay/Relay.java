@@ -1,5 +1,6 @@
 package org.hopproof.relay;
 
+import org.hopproof.relay.bandwidth.SharedWindow;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.group.ChannelGroup;
@@ -65,6 +66,7 @@ public final class Relay implements AutoCloseable {
     private final Ticker ticker;
     private final BundleLinks bundleLinks;
     private final BundleService bundles;
+    private final SharedWindow sharedWindow;
     private final Channel serverChannel;
     private final Future<?> connectTicks;
 
@@ -124,6 +126,8 @@ public final class Relay implements AutoCloseable {
             return isStoreReady() && (directory.findHostIndex(key) >= 0 || directory.findRelayIndex(key) >= 0);
         });
         ticker = bundleSettings.eventLoop().ticker();
+        sharedWindow = new SharedWindow(TimeUnit.NANOSECONDS.toMillis(
+                transport.getEventLoops().get(0).ticker().nanoTime()));
         bundleLinks = new BundleLinks(
                 forwarder, () -> directorySupplier.get().findRelayIndex(ownKey), bundleSettings.eventLoop());
         bundles = new BundleService(bundleSettings, bundleLinks, directorySupplier, transport.getEventLoops());
@@ -171,7 +175,8 @@ public final class Relay implements AutoCloseable {
                 datagramCounters.sentCount.sum(),
                 datagramCounters.repairedCount.sum(),
                 datagramCounters.rejectedCount.sum(),
-                datagramCounters.fallbackCount.sum());
+                datagramCounters.fallbackCount.sum(),
+ sharedWindow.getCongestedMillis());
     }
 
     /** Takes time linear in the size of the directory. */
@@ -292,8 +297,11 @@ public final class Relay implements AutoCloseable {
         private int relayIndex;
         private @Nullable PeerRelay connectingPeer;
         private final DatagramRoute datagrams;
-        private final RequestQueue requests =
-                new RequestQueue(budget, request -> bundles.createReplies(request, channel.alloc()));
+
+        /** A host's lookups, or a relay's reads of bundles. */
+        private RequestQueue requests = new RequestQueue(budget, bundles::createReadReply);
+
+        private @Nullable LookupResponder responder;
 
         /** The last two are of the relay that this one dialed, or -1 and null for an accepted connection. */
         Connection(Channel channel, int relayIndex, @Nullable Address dialedAddress) {
@@ -319,6 +327,9 @@ public final class Relay implements AutoCloseable {
                     // The reads on a link that this one replaces get no reply.
                     bundles.handleDisconnect(getPeerId());
                 }
+                responder = new LookupResponder(channel, bundles, sharedWindow, slotCount);
+                requests = new RequestQueue(budget, responder);
+                sendPing();
                 forwarder.addHostLink(hostIndex, slot, slotCount, this);
             } else {
                 int provenIndex = directory.findRelayIndex(peerKey);
@@ -363,7 +374,7 @@ public final class Relay implements AutoCloseable {
                         "peer " + getPeerId() + " may not send frame type " + type + " with code " + operation);
             } else if (type == Frames.BUNDLES && operation != BundleFrames.READ) {
                 bundles.handleFrame(getPeerId(), frame);
-            } else if (!requests.offerRequest(frame)) {
+            } else if ((responder == null || responder.acceptFrame(frame)) && !requests.offerRequest(frame)) {
                 throw new IOException("peer " + getPeerId() + " has too many unanswered requests");
             }
         }
@@ -377,6 +388,10 @@ public final class Relay implements AutoCloseable {
 
         @Override
         protected void handleRoundTrip(int millis) {
+            if (responder != null) {
+                responder.setRoundTrip(millis);
+                return;
+            }
             ByteBuf decision = datagrams.recordRoundTrip(millis);
             if (decision != null) {
                 sendControl(decision);
@@ -435,6 +450,9 @@ public final class Relay implements AutoCloseable {
         protected void handleClose() {
             endHandshake();
             requests.clear();
+            if (responder != null) {
+                responder.close();
+            }
             boolean hasCarriedBundles = equals(bundleLinks.findLink(getPeerId()));
             if (hostIndex >= 0) {
                 forwarder.removeHostLink(hostIndex, this);

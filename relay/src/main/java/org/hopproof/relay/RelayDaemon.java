@@ -114,6 +114,10 @@ public final class RelayDaemon implements AutoCloseable {
                 "relay_fallback_messages",
                 "Messages for a distant relay that used TCP, because UDP was congested or did not pass",
                 statistics.fallbackMessages());
+        metrics.addCounter(
+                "relay_congested_seconds",
+                "Time in which lookups waited for this relay's bandwidth",
+                statistics.congestedMillis() / 1000);
         metrics.addGauge("relay_queued_bytes", "Bytes that wait for congested connections", statistics.queuedBytes());
         metrics.addGauge("relay_host_connections", "Connections from hosts", statistics.hostConnections());
         metrics.addGauge("relay_connected_relays", "Other relays with a link", statistics.connectedRelays());

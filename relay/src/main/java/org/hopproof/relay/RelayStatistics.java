@@ -7,6 +7,7 @@ package org.hopproof.relay;
  * @param bouncedMessages questions for a host or a relay that was not connected, and probes
  * @param listedRelays the other relays of its kind in the directory, of which {@code connectedRelays} have a link
  * @param fallbackMessages those for a distant relay that used TCP, because UDP was congested or did not pass
+ * @param congestedMillis the time in which lookups waited for the relay's bandwidth
  */
 public record RelayStatistics(
         long forwardedMessages,
@@ -20,4 +21,5 @@ public record RelayStatistics(
         long sentDatagrams,
         long repairedDatagrams,
         long rejectedDatagrams,
-        long fallbackMessages) {}
+        long fallbackMessages,
+ long congestedMillis) {}

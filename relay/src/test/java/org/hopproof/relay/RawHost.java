@@ -22,6 +22,7 @@ import org.hopproof.relay.link.QueueBudget;
 final class RawHost extends BundleHost implements LookupFrames.ResultListener {
     static final String MISS = "miss";
     static final String AWAITED = "awaited";
+    static final String REFUSED = "refused";
 
     final BlockingQueue<ByteBuf> frames = new LinkedBlockingQueue<>();
     final CompletableFuture<Boolean> isAccepted = new CompletableFuture<>();
@@ -118,13 +119,18 @@ final class RawHost extends BundleHost implements LookupFrames.ResultListener {
             LookupFrames.readResults(frame, this);
         } else {
             bundleFrames.add(Unpooled.copiedBuffer(frame));
-            super.handleBundleFrame(frame);
         }
+        super.handleBundleFrame(frame);
     }
 
     @Override
     public void onHit(int tag, ByteBuf frame, int offset, int length) {
         results.add(ByteBufUtil.hexDump(frame, offset, length));
+    }
+
+    @Override
+    public void onRefusal(int tag) {
+        results.add(REFUSED);
     }
 
     @Override

@@ -177,11 +177,16 @@ class RelayBundlesTest {
             }
             host.writeFrame(Frames.endFrame(frame, 0));
         }
+        int hitCount = 0;
         for (int count = 0; count < LookupFrames.MAX_PENDING_COUNT; count++) {
-            assertThat(host.results.take())
-                    .isEqualTo(count % 1024 % 3 == 0 ? RawHost.MISS : getAnswer(bundle, count % 256));
+            String result = host.results.take();
+            // So many lookups exceed any grant.
+            assertThat(result)
+                    .isIn(count % 1024 % 3 == 0 ? RawHost.MISS : getAnswer(bundle, count % 256), RawHost.REFUSED);
+            hitCount += result.equals(getAnswer(bundle, count % 256)) ? 1 : 0;
         }
-        assertThat(relay.getBundleStatistics().hits()).isEqualTo(1 + frameCount * 682L);
+        assertThat(hitCount).isPositive();
+        assertThat(relay.getBundleStatistics().hits()).isEqualTo(1 + hitCount);
     }
 
     @Test

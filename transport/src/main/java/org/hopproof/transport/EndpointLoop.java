@@ -142,7 +142,7 @@ final class EndpointLoop implements RelayLinks.LinkListener {
         isTimerScheduled = false;
         boolean isNeeded = true;
         try {
-            boolean hasLookups = lookups.checkTimeouts(elapsedMillis, sender.getReplyDelayMillis());
+            boolean hasLookups = lookups.checkTimeouts(elapsedMillis);
             isNeeded = sender.checkTimeouts(elapsedMillis, nowMillis) || hasLookups;
         } finally {
             if (isNeeded) {

@@ -12,6 +12,10 @@ interface LookupLink {
 
     int getRoundTripMillis();
 
+    int sendPing();
+
+    boolean hasPong(int pingNumber);
+
     /** Queues a copy of {@code frame}, or drops it under congestion. */
     void sendLookups(ByteBuf frame);
 }

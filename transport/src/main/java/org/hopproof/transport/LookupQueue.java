@@ -16,9 +16,6 @@ final class LookupQueue {
     /** The lookups of one frame. A burst is spread over the relays in units of this size. */
     static final int BATCH_SIZE = 256;
 
-    /** A relay that sends this many results within a lookup's timeout is busy. A slower one has failed. */
-    static final int MIN_PROGRESS_COUNT = 32;
-
     /** The weight of one result in {@link #faultShare}. */
     private static final float RESULT_WEIGHT = 1f / 32;
 
@@ -39,18 +36,29 @@ final class LookupQueue {
     private int headPosition;
     private int tailPosition;
 
-    private int roundTripMillis;
+    /** By position, the size of the queue once the lookup had joined it. */
+    private int[] queueSizes = new int[1];
+
+    private LookupWindow window = new LookupWindow();
 
     /** The longest recent wait. It decays with a time constant of one tick. */
     private int peakWaitMillis;
 
-    /** Decays like {@link #peakWaitMillis}. */
-    private int recentResultCount;
+    private int lastWaitMillis;
+    private int lastQueueSize;
+    private int lastResultMillis;
+    private boolean hasResult;
 
-    /** The times of the latest results, in a ring whose oldest entry is at {@link #oldestResultIndex}. */
-    private final int[] resultMillis = new int[MIN_PROGRESS_COUNT];
+    /** The pings since the last result, and the number of the latest. See {@link #checkWithholding}. */
+    private int checkPingCount;
 
-    private int oldestResultIndex;
+    private int checkPingNumber;
+    private boolean isWithholding;
+
+    /** The latest that the relay has sent, and whether it is still to be returned. */
+    private int receipt = LookupFrames.NO_RECEIPT;
+
+    private boolean isReceiptDue;
 
     /** The share of recent lookups that timed out, that got an invalid answer, or that only the other relay answered. */
     private float faultShare;
@@ -58,7 +66,6 @@ final class LookupQueue {
     LookupQueue(LookupClock clock, int flag) {
         this.clock = clock;
         this.flag = flag;
-        Arrays.fill(resultMillis, -Timing.REPLY_TIMEOUT_MILLIS);
     }
 
     @SuppressWarnings("ReferenceEquality")
@@ -71,6 +78,10 @@ final class LookupQueue {
         link = newLink;
         unsentCount = 0;
         headPosition = tailPosition;
+        window = new LookupWindow();
+        hasResult = false;
+        checkPingCount = 0;
+        isWithholding = false;
         if (newLink != null && newLink.getRelayIndex() != relayIndex) {
             relayIndex = newLink.getRelayIndex();
             faultShare = 0;
@@ -81,20 +92,26 @@ final class LookupQueue {
         return tailPosition - headPosition;
     }
 
+    /** A pong waits in the same queues as the results, so the shorter of both measures counts. */
     int getRoundTripMillis() {
-        return roundTripMillis;
+        int pingMillis = link == null ? 0 : link.getRoundTripMillis();
+        return hasResult ? Math.min(pingMillis, window.getBaseMillis()) : pingMillis;
     }
 
-    /**
-     * Pongs wait behind queued results. So a longer round trip counts only if the event loop {@code isDrained}, so that its
-     * own lookups cannot be the cause. It never extends the timeout of a relay without progress.
-     */
-    void updateDelays(int elapsedMillis, boolean isDrained) {
-        int sampleMillis = link == null ? 0 : link.getRoundTripMillis();
-        if (sampleMillis < roundTripMillis || (isDrained && (getSize() == 0 || hasProgress()))) {
-            roundTripMillis = sampleMillis;
-        }
-        recentResultCount = recentResultCount * (Timing.TICK_MILLIS - elapsedMillis) / Timing.TICK_MILLIS;
+    int getWindowSize() {
+        return window.getSize();
+    }
+
+    boolean hasFreeWindow() {
+        return getSize() < window.getSize();
+    }
+
+    /** Returns how long a further lookup would probably take. */
+    int getDelayMillis() {
+        return getSize() == 0 ? getRoundTripMillis() : lastWaitMillis;
+    }
+
+    void updatePeakWait(int elapsedMillis) {
         peakWaitMillis =
                 Math.max(getWaitMillis(), peakWaitMillis * (Timing.TICK_MILLIS - elapsedMillis) / Timing.TICK_MILLIS);
     }
@@ -110,22 +127,39 @@ final class LookupQueue {
                 : clock.nowMillis - (int) (entries[headPosition & (entries.length - 1)] >> Integer.SIZE);
     }
 
-    /** Returns whether a lookup of {@code ageMillis} has timed out here. The relay's progress restarts the timeout. */
-    boolean isExpired(int ageMillis) {
-        return ageMillis > Timing.REPLY_TIMEOUT_MILLIS || (ageMillis > getTimeoutMillis() && !hasProgress());
+    /** Returns how long the relay has owed a result without sending any. */
+    private int getSilenceMillis() {
+        return Math.min(getWaitMillis(), hasResult ? clock.nowMillis - lastResultMillis : Integer.MAX_VALUE);
     }
 
-    private int getTimeoutMillis() {
-        return clock.timeoutMillis + roundTripMillis;
+    /**
+     * However busy a relay is, it sends a result in each round trip. So one that answers two pings in turn and no lookup
+     * withholds them. One ping would not do, since its pong may precede the results of the same read.
+     */
+    void checkWithholding() {
+        if (link == null || getSilenceMillis() <= Timing.RETRY_MILLIS + getRoundTripMillis()) {
+            return;
+        }
+        if (checkPingCount == 0 || link.hasPong(checkPingNumber)) {
+            isWithholding = checkPingCount == 2;
+            if (!isWithholding) {
+                checkPingCount++;
+                checkPingNumber = link.sendPing();
+            }
+        }
     }
 
-    boolean hasProgress() {
-        return Integer.compareUnsigned(clock.nowMillis - resultMillis[oldestResultIndex], getTimeoutMillis()) <= 0;
+    boolean isWithholding() {
+        return isWithholding;
     }
 
-    /** Returns whether a result is due from a relay that has not timed out. */
+    private boolean isSilent() {
+        return isWithholding || getSilenceMillis() > Timing.REPLY_TIMEOUT_MILLIS;
+    }
+
+    /** Returns whether a result is due from a relay that is not silent. */
     boolean isWaiting() {
-        return getSize() > 0 && !isExpired(getWaitMillis());
+        return getSize() > 0 && !isSilent();
     }
 
     /** Returns whether a further lookup has a chance of a result. */
@@ -133,7 +167,7 @@ final class LookupQueue {
         return link != null
                 && link.isReady()
                 && getSize() < LookupFrames.MAX_PENDING_COUNT - BATCH_SIZE
-                && !isExpired(getWaitMillis());
+                && !isSilent();
     }
 
     private boolean isDraining() {
@@ -147,7 +181,7 @@ final class LookupQueue {
                 && getWaitMillis() <= Timing.RETRY_MILLIS + getRoundTripMillis() + other.getWaitMillis();
     }
 
-    /** Both queues must be usable. Between two good relays the shorter queue wins, which follows their bandwidth. */
+    /** Both queues must be usable. Between two good relays the emptier window wins, which follows their grants. */
     boolean isBetterThan(LookupQueue other) {
         if (isAlternativeTo(other) != other.isAlternativeTo(this)) {
             return isAlternativeTo(other);
@@ -159,25 +193,24 @@ final class LookupQueue {
         return getLoad() < other.getLoad();
     }
 
-    /** Is proportional to the wait of a further lookup. The oldest one's wait would lag, and the choice oscillate. */
     private float getLoad() {
-        return (float) getSize() / (MIN_PROGRESS_COUNT + recentResultCount);
+        return (float) getSize() / window.getSize();
     }
 
-    /** Returns whether the lookup has filled a frame, which has then been sent. */
+    /** Returns whether the lookup has filled a frame or the window. The next lookup may then be better off elsewhere. */
     boolean addLookup(LookupRing ring, int sequence) {
         ring.writeLookup(sequence, appendEntry(sequence), frame);
         ring.addFlags(sequence, flag);
         if (unsentCount < BATCH_SIZE) {
-            return false;
+            return !hasFreeWindow();
         }
         flushLookups();
         return true;
     }
 
-    /** Asks a relay that has timed out for nothing, so that it is used again even if its last lookups were lost. */
+    /** Asks a silent relay for nothing, so that it is used again even if its last lookups were lost. */
     void sendProbe(int unusedSequence) {
-        if (link != null && isExpired(getWaitMillis()) && getSize() < LookupFrames.MAX_PENDING_COUNT - 1) {
+        if (link != null && isSilent() && getSize() < LookupFrames.MAX_PENDING_COUNT - 1) {
             LookupFrames.writeLookup(frame, appendEntry(unusedSequence), LookupFrames.PROBE_PROVER, 0, 0, 0);
             flushLookups();
         }
@@ -192,16 +225,23 @@ final class LookupQueue {
         if (size == entries.length) {
             entries = Arrays.copyOf(entries, 2 * size);
             System.arraycopy(entries, 0, entries, size, size);
+            queueSizes = Arrays.copyOf(queueSizes, 2 * size);
+            System.arraycopy(queueSizes, 0, queueSizes, size, size);
         }
+        queueSizes[tailPosition & (entries.length - 1)] = size + 1;
         entries[tailPosition & (entries.length - 1)] =
                 (long) clock.nowMillis << Integer.SIZE | Integer.toUnsignedLong(sequence);
         return tailPosition++;
     }
 
     void flushLookups() {
-        if (unsentCount > 0 && link != null) {
+        if ((unsentCount > 0 || isReceiptDue) && link != null) {
+            if (unsentCount == 0) {
+                Frames.beginFrame(frame.clear(), Frames.LOOKUPS, 0);
+            }
             unsentCount = 0;
-            link.sendLookups(Frames.endFrame(frame, 0));
+            isReceiptDue = false;
+            link.sendLookups(Frames.endFrame(frame, 0).setInt(LookupFrames.RECEIPT, receipt));
         }
     }
 
@@ -215,10 +255,32 @@ final class LookupQueue {
         return (int) entries[headPosition++ & (entries.length - 1)];
     }
 
+    /** Notes that the oldest lookup has its result. */
     void recordResult() {
-        recentResultCount++;
-        resultMillis[oldestResultIndex] = clock.nowMillis;
-        oldestResultIndex = (oldestResultIndex + 1) % MIN_PROGRESS_COUNT;
+        checkPingCount = 0;
+        isWithholding = false;
+        lastWaitMillis = getWaitMillis();
+        lastQueueSize = queueSizes[headPosition & (entries.length - 1)];
+    }
+
+    /** Follows the results of {@code results}. Returns whether its receipt needs a {@link #flushLookups}. */
+    boolean endResults(ByteBuf results) {
+        if (lastQueueSize > 0) {
+            if (!hasResult) {
+                window.setRoundTrip(getRoundTripMillis());
+            }
+            int gapMillis = hasResult ? Math.min(lastWaitMillis, clock.nowMillis - lastResultMillis) : lastWaitMillis;
+            window.recordResult(lastQueueSize, lastWaitMillis, gapMillis, clock.nowMillis);
+            hasResult = true;
+            lastResultMillis = clock.nowMillis;
+            lastQueueSize = 0;
+        }
+        window.setGrant(results.getInt(LookupFrames.GRANT));
+        if (results.getInt(LookupFrames.RECEIPT) != LookupFrames.NO_RECEIPT) {
+            receipt = results.getInt(LookupFrames.RECEIPT);
+            isReceiptDue = true;
+        }
+        return isReceiptDue;
     }
 
     void recordHit() {

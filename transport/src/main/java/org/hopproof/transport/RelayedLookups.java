@@ -10,8 +10,8 @@ import org.jspecify.annotations.Nullable;
  * The lookups of one pass travel in one frame, to the better of the host's two relays. A lookup goes to the other relay
  * as well if the first lags behind that one, closes the link, skips the lookup or lacks the answer. The first answer wins.
  *
- * A miss costs live questions through the same relays, so overload must not cause misses. A lookup times out only at a
- * relay that makes no progress. At a busy relay the LookupWindow limits the queue. See journal/lookup-overload.md.
+ * A miss costs live questions through the same relays, so a delay never causes one: a lookup has one deadline, and then
+ * ends as a timeout. Each link's LookupWindow keeps the delay short. See journal/relay-bandwidth.md.
  */
 /** The {@link SealedAnswerSource} of one event loop. Confined to it. */
 final class RelayedLookups implements SealedAnswerSource, LookupFrames.ResultListener {
@@ -30,7 +30,6 @@ final class RelayedLookups implements SealedAnswerSource, LookupFrames.ResultLis
     private final byte[] resultBytes;
     private final LookupClock clock = new LookupClock();
     private final LookupRing ring = new LookupRing();
-    private final LookupWindow window = new LookupWindow(clock);
     private final LookupQueue first = new LookupQueue(clock, 1);
     private final LookupQueue second = new LookupQueue(clock, 2);
     private @Nullable Listener listener;
@@ -61,7 +60,7 @@ final class RelayedLookups implements SealedAnswerSource, LookupFrames.ResultLis
     public boolean requestSealedAnswer(int prover, int epoch, long idHigh, long idLow, int tag) {
         LookupQueue queue = batchQueue;
         if (queue == null) {
-            queue = !first.isUsable() || (second.isUsable() && second.isBetterThan(first)) ? second : first;
+            queue = chooseQueue();
             if (!queue.isUsable()) {
                 return false;
             }
@@ -76,7 +75,26 @@ final class RelayedLookups implements SealedAnswerSource, LookupFrames.ResultLis
 
     @Override
     public int getWindowSize() {
-        return window.getSize();
+        if (!first.isUsable() && !second.isUsable()) {
+            return MAX_WINDOW_SIZE;
+        }
+        return Math.min(MAX_WINDOW_SIZE, getUsefulSize(first) + getUsefulSize(second));
+    }
+
+    /** New lookups avoid a relay that lags, so its window would only lengthen the other's queue. */
+    private int getUsefulSize(LookupQueue queue) {
+        LookupQueue other = getOtherQueue(queue);
+        boolean isAvoided = other.isAlternativeTo(queue) && !queue.isAlternativeTo(other);
+        return queue.isUsable() && !isAvoided ? queue.getWindowSize() : 0;
+    }
+
+    @Override
+    public int getDelayMillis() {
+        return chooseQueue().getDelayMillis();
+    }
+
+    private LookupQueue chooseQueue() {
+        return !first.isUsable() || (second.isUsable() && second.isBetterThan(first)) ? second : first;
     }
 
     @Override
@@ -147,6 +165,9 @@ final class RelayedLookups implements SealedAnswerSource, LookupFrames.ResultLis
                 queue.recordFault();
                 throw malformed;
             }
+            if (queue.endResults(frame)) {
+                flushScheduler.run();
+            }
         }
     }
 
@@ -163,7 +184,6 @@ final class RelayedLookups implements SealedAnswerSource, LookupFrames.ResultLis
             return false;
         }
         sourceQueue.recordResult();
-        window.recordResult(sourceQueue.getWaitMillis(), sourceQueue.getRoundTripMillis());
         return true;
     }
 
@@ -189,6 +209,28 @@ final class RelayedLookups implements SealedAnswerSource, LookupFrames.ResultLis
     public void onMiss(int position, boolean isAwaited) {
         if (acceptResult(position)) {
             handleMiss(sourceQueue.removeOldest(), isAwaited);
+        }
+    }
+
+    @Override
+    public void onRefusal(int position) {
+        if (!acceptResult(position)) {
+            return;
+        }
+        int sequence = sourceQueue.removeOldest();
+        int flags = ring.getFlags(sequence);
+        LookupQueue other = getOtherQueue(sourceQueue);
+        if ((flags & sourceQueue.flag) == 0) {
+            return;
+        } else if ((flags & other.flag) != 0) {
+            ring.removeFlags(sequence, sourceQueue.flag);
+        } else if ((flags & REPEATED) == 0 && other.isAlternativeTo(sourceQueue) && other.hasFreeWindow()) {
+            ring.removeFlags(sequence, sourceQueue.flag);
+            repeatLookup(other, sequence);
+        } else if ((flags & MISSED) != 0) {
+            completeWithMiss(sequence, flags);
+        } else {
+            completeWithTimeout(sequence);
         }
     }
 
@@ -230,18 +272,13 @@ final class RelayedLookups implements SealedAnswerSource, LookupFrames.ResultLis
         }
     }
 
-    /**
-     * Returns whether the timer must go on.
-     *
-     * @param queueDelayMillis that of the event loop's live questions
-     */
-    boolean checkTimeouts(int elapsedMillis, int queueDelayMillis) {
-        clock.advanceTime(elapsedMillis, queueDelayMillis);
-        first.updateDelays(elapsedMillis, window.isPersistentlyLate());
-        second.updateDelays(elapsedMillis, window.isPersistentlyLate());
-        if (!ring.isEmpty()) {
-            updateWindow(ring.getOldest(), elapsedMillis);
-        }
+    /** Returns whether the timer must go on. */
+    boolean checkTimeouts(int elapsedMillis) {
+        clock.nowMillis += elapsedMillis;
+        first.updatePeakWait(elapsedMillis);
+        second.updatePeakWait(elapsedMillis);
+        first.checkWithholding();
+        second.checkWithholding();
         for (int sequence = ring.getOldest(), end = ring.getNext(); sequence != end; sequence++) {
             int flags = ring.getFlags(sequence);
             if (flags != 0) {
@@ -259,39 +296,38 @@ final class RelayedLookups implements SealedAnswerSource, LookupFrames.ResultLis
         return clock.nowMillis - ring.getStartMillis(sequence);
     }
 
-    private void updateWindow(int oldestSequence, int elapsedMillis) {
-        LookupQueue queue = getQueue(ring.getFlags(oldestSequence));
-        if (queue.hasProgress()) {
-            window.decaySize(elapsedMillis, getAgeMillis(oldestSequence), queue.getRoundTripMillis());
-        }
-        window.updateBaseDelay(elapsedMillis, ring.getPendingCount());
-    }
-
     private void checkTimeout(int sequence, int flags) {
         int ageMillis = getAgeMillis(sequence);
         LookupQueue queue = getQueue(flags);
         LookupQueue other = getOtherQueue(queue);
-        boolean isExpired = queue.isExpired(ageMillis);
-        // The waits at two busy relays fluctuate, and a duplicate costs capacity that both lack.
-        if ((flags & REPEATED) == 0
-                && (isExpired
-                        || ageMillis > Timing.RETRY_MILLIS + queue.getRoundTripMillis() + 2 * other.getPeakWaitMillis())
-                && other.isUsable()
-                && !other.isExpired(ageMillis)) {
-            repeatLookup(other, sequence);
-        } else if (isExpired && ((flags & other.flag) == 0 || other.isExpired(ageMillis))) {
-            if ((flags & REPEATED) == 0) {
-                queue.recordFault();
+        boolean mayRepeat = (flags & REPEATED) == 0 && other.isUsable();
+        boolean isWithheld = queue.isWithholding() && ((flags & other.flag) == 0 || other.isWithholding());
+        if (ageMillis > Timing.REPLY_TIMEOUT_MILLIS) {
+            queue.recordFault();
+            completeWithTimeout(sequence);
+        } else if (mayRepeat) {
+            // The waits at two busy relays fluctuate, and a duplicate costs bandwidth that both lack.
+            if (isWithheld
+                    || ageMillis > Timing.RETRY_MILLIS + queue.getRoundTripMillis() + 2 * other.getPeakWaitMillis()) {
+                repeatLookup(other, sequence);
             }
-            window.recordTimeout();
+        } else if (isWithheld || ((flags & MISSED) != 0 && !queue.isAlternativeTo(other))) {
+            // One relay's miss stands if the other, which was asked because of it, falls behind.
             completeWithMiss(sequence, flags);
+        }
+    }
+
+    private void completeWithTimeout(int sequence) {
+        int tag = ring.completeLookup(sequence);
+        if (listener != null) {
+            isBatchEndDue = true;
+            listener.onSealedTimeout(tag);
         }
     }
 
     void runTick() {
         retryCredit = Math.min(MAX_RETRY_CREDIT, retryCredit + 1);
         for (LookupQueue queue : new LookupQueue[] {first, second}) {
-            queue.updateDelays(0, ring.isEmpty());
             queue.decayFaults();
             queue.sendProbe(ring.getOldest() - 1 - Integer.MAX_VALUE / 2);
         }

@@ -123,11 +123,6 @@ final class RelayedSender implements QuestionSender {
         return pending.getIncompleteCount() == 0 ? 0 : admissionDelay.getMillis();
     }
 
-    /** Like {@link #getQueueDelayMillis}, with the replies of all hosts. */
-    int getReplyDelayMillis() {
-        return pending.getIncompleteCount() == 0 ? 0 : queueDelay.getMillis();
-    }
-
     /** Returns the healthiest, then a ready one, then the nearest, of the prover's hosts outside the mask {@code askedSlots}. */
     private @Nullable Destination chooseDestination(Directory directory, int proverIndex, int askedSlots) {
         Destination best = null;

@@ -20,11 +20,16 @@ public interface SealedAnswerSource {
         void onSealedAnswer(int tag, byte[] bytes, int offset, int length);
 
         /**
-         * No relay supplied the answer, or none replied in time.
+         * A relay has replied that it lacks the answer, or withholds it while it answers others or pings, or no link is left.
          *
          * @param isAwaited whether the relay expects the bundle of that epoch soon
          */
         void onSealedMiss(int tag, boolean isAwaited);
+
+        /** The relays lack the bandwidth to answer in time, or have not replied within a second. A live question would cross the same relays, so it must not follow. */
+        default void onSealedTimeout(int tag) {
+            onSealedMiss(tag, false);
+        }
 
         /** Follows the last outcome of one read from a relay, or of one timeout. */
         void onSealedBatchEnd();
@@ -38,11 +43,16 @@ public interface SealedAnswerSource {
     boolean requestSealedAnswer(int prover, int epoch, long idHigh, long idLow, int tag);
 
     /**
-     * Returns the number of outstanding lookups from which the caller should defer or refuse new requests. It shrinks
-     * while the relays are overloaded. Further lookups are still accepted, and wait for up to a second.
+     * Returns the number of outstanding lookups from which the caller should defer or refuse new requests: this event
+     * loop's share of its relays. Further lookups are still accepted, and delay only this event loop's own.
      */
     default int getWindowSize() {
         return MAX_WINDOW_SIZE;
+    }
+
+    /** Returns how long a lookup that is sent now will probably take, its round trip included. */
+    default int getDelayMillis() {
+        return 0;
     }
 
     /**

@@ -20,12 +20,13 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** One event loop's lookups at two rate-limited relays, in virtual time. The caller refuses what exceeds the window. */
+/** One event loop's lookups at two relays that grant it any window, over rate-limited links, in virtual time. The caller refuses what exceeds the window. */
 class LookupOverloadTest implements SealedAnswerSource.Listener {
     /** Two rounds of this fit a verifier's deadline. */
     private static final int ROUND_MILLIS = 90;
 
-    private static final int MAX_MISS_MILLIS = Timing.LOOKUP_TIMEOUT_MILLIS + 2 * Timing.TIMER_MILLIS;
+    private static final int MAX_MISS_MILLIS = 90;
+    private static final int MAX_TIMEOUT_MILLIS = Timing.REPLY_TIMEOUT_MILLIS + 2 * Timing.TIMER_MILLIS;
 
     private final RelayedLookups lookups = new RelayedLookups(this::startTimer, new byte[Frames.MAX_LENGTH]);
     private final List<RateLimitedRelay> relays = List.of(new RateLimitedRelay(), new RateLimitedRelay());
@@ -37,7 +38,7 @@ class LookupOverloadTest implements SealedAnswerSource.Listener {
     private int nextTag;
     private int timelyCount;
     private int refusedCount;
-    private int liveQueueDelayMillis;
+    private int timeoutCount;
 
     /** The results that each relay cannot send because of the live question that follows a miss. */
     private int missCost;
@@ -52,6 +53,18 @@ class LookupOverloadTest implements SealedAnswerSource.Listener {
         int delayMillis;
         IntPredicate isWithheld = tag -> false;
         double credit;
+        int pingCount;
+        boolean answersPings;
+
+        @Override
+        public int sendPing() {
+            return ++pingCount;
+        }
+
+        @Override
+        public boolean hasPong(int pingNumber) {
+            return answersPings;
+        }
 
         @Override
         public int getRelayIndex() {
@@ -105,6 +118,7 @@ class LookupOverloadTest implements SealedAnswerSource.Listener {
         void sendResult(int position) throws IOException {
             ByteBuf frame = Unpooled.buffer();
             Frames.beginFrame(frame, Frames.LOOKUP_RESULTS, 0);
+            frame.setInt(LookupFrames.GRANT, SealedAnswerSource.MAX_WINDOW_SIZE);
             lookups.receiveResults(
                     this, frame.writeInt(position).writeShort(Long.BYTES).writeLong(0));
         }
@@ -151,7 +165,7 @@ class LookupOverloadTest implements SealedAnswerSource.Listener {
                 relay.sendResults();
             }
             if (isTimerRunning && nowMillis % Timing.TIMER_MILLIS == 0) {
-                isTimerRunning = lookups.checkTimeouts(Timing.TIMER_MILLIS, liveQueueDelayMillis);
+                isTimerRunning = lookups.checkTimeouts(Timing.TIMER_MILLIS);
             }
             if (nowMillis % Timing.TICK_MILLIS == 0) {
                 lookups.runTick();
@@ -178,7 +192,7 @@ class LookupOverloadTest implements SealedAnswerSource.Listener {
         setRates(2_500, 2_500);
         runLoad(10_000, 60_000);
 
-        assertThat(answerMillis.getAverage()).isLessThan(1.5 * Timing.RETRY_MILLIS);
+        assertThat(answerMillis.getAverage()).isLessThan(LookupWindow.MAX_QUEUE_MILLIS + Timing.TIMER_MILLIS);
     }
 
     @Test
@@ -226,9 +240,19 @@ class LookupOverloadTest implements SealedAnswerSource.Listener {
 
     @ParameterizedTest
     @ValueSource(ints = {0, 50, 350})
-    void stalledOrTricklingRelaysCauseMissesInTimeAndAreUsedAgain(int resultsPerSecond) throws IOException {
+    void stalledOrTricklingRelaysCauseNoMiss(int resultsPerSecond) throws IOException {
         runLoad(5_000, 103);
         setRates(resultsPerSecond, resultsPerSecond);
+        runLoad(5_000, resultsPerSecond == 0 ? Timing.REPLY_TIMEOUT_MILLIS : 3_000);
+
+        assertThat(missMillis.getCount()).isZero();
+    }
+
+    @Test
+    void relaysThatAnswerPingsAndNoLookupCauseMissesInTimeAndAreUsedAgain() throws IOException {
+        runLoad(5_000, 103);
+        setRates(0, 0);
+        relays.forEach(relay -> relay.answersPings = true);
         runLoad(5_000, 2_000);
 
         assertThat(missMillis.getCount()).isGreaterThan(8_500);
@@ -259,10 +283,10 @@ class LookupOverloadTest implements SealedAnswerSource.Listener {
     void repeatingALookupDoesNotExtendItsTimeout() throws IOException {
         setRates(0, 0);
         offerLookups(1);
-        runLoad(0, MAX_MISS_MILLIS);
+        runLoad(0, MAX_TIMEOUT_MILLIS);
 
         assertThat(relays).allMatch(relay -> relay.queue.size() == 1);
-        assertThat(missMillis.getCount()).isOne();
+        assertThat(timeoutCount).isOne();
     }
 
     @Test
@@ -274,12 +298,14 @@ class LookupOverloadTest implements SealedAnswerSource.Listener {
         runLoad(10_000, 1_000);
 
         assertThat(missMillis.getCount()).isOne();
-        assertThat(missMillis.getMax()).isLessThanOrEqualTo(MAX_MISS_MILLIS);
+        // It waits once at each relay, as long as any other lookup.
+        assertThat(missMillis.getMax()).isLessThanOrEqualTo(2 * (LookupWindow.MAX_QUEUE_MILLIS + Timing.TIMER_MILLIS));
     }
 
     @Test
     void repeatedAndUnknownResultsAreNoProgress() throws IOException {
         setRates(0, 0);
+        relays.forEach(relay -> relay.answersPings = true);
         offerLookups(1_000);
         while (nowMillis < MAX_MISS_MILLIS) {
             runLoad(0, 1);
@@ -303,8 +329,7 @@ class LookupOverloadTest implements SealedAnswerSource.Listener {
 
     @Test
     void resultsBehindLiveRepliesCauseNoMiss() throws IOException {
-        liveQueueDelayMillis = 150;
-        relays.forEach(relay -> relay.delayMillis = liveQueueDelayMillis);
+        relays.forEach(relay -> relay.delayMillis = 150);
         runLoad(5_000, 1_000);
 
         assertThat(missMillis.getCount()).isZero();
@@ -327,6 +352,12 @@ class LookupOverloadTest implements SealedAnswerSource.Listener {
     public void onSealedMiss(int tag, boolean isAwaited) {
         missMillis.accept(completeLookup(tag));
         relays.forEach(relay -> relay.credit -= missCost);
+    }
+
+    @Override
+    public void onSealedTimeout(int tag) {
+        assertThat(completeLookup(tag)).isBetween(Timing.REPLY_TIMEOUT_MILLIS, MAX_TIMEOUT_MILLIS);
+        timeoutCount++;
     }
 
     @Override

@@ -1,5 +1,10 @@
 package org.hopproof.transport;
 
+import org.hopproof.relay.bandwidth.LinkWindow;
+import org.hopproof.relay.bandwidth.SharedWindow;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.LinkedHashSet;
+import java.util.Set;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import it.unimi.dsi.fastutil.ints.IntArrayFIFOQueue;
@@ -16,14 +21,15 @@ import org.hopproof.relay.link.RoundTripEstimator;
 import org.hopproof.relay.link.Timing;
 
 /**
- * Hosts of one event loop that share rate-limited relays, in virtual time. Like a verifier, a host defers the lookups
+ * Hosts of one event loop that share relays with rate-limited uplinks, in virtual time. Like a verifier, a host defers the lookups
  * that exceed its window. Arrivals, stalls and jitter do not depend on the window, so two runs can be compared.
  */
 final class LookupSimulation {
     /** Two rounds of this fit a verifier's deadline. */
     static final int ROUND_MILLIS = 90;
 
-    private static final int PING_POSITION = -1;
+    private static final int RESULT_BYTES = 700;
+    private static final int MAX_FRAME_RESULT_COUNT = 23;
     private static final int MEAN_STALL_INTERVAL_MILLIS = 2_000;
 
     int roundTripMillis = 2;
@@ -36,19 +42,22 @@ final class LookupSimulation {
     boolean hasRelayStalls;
     boolean hasHostStalls;
 
-    /** Whether the hosts use {@link SealedAnswerSource#MAX_WINDOW_SIZE} instead of their window. */
+    /** Whether the relays send without a limit, and the hosts use {@link SealedAnswerSource#MAX_WINDOW_SIZE}. */
     boolean isWindowFixed;
 
-    /** Whether a relay serves its connections in turn. Otherwise all share one unbounded FIFO queue. */
+    /** Whether an uplink serves its connections in turn. Otherwise all share one unbounded FIFO queue. */
     boolean isRoundRobin;
 
     Statistics statistics = new Statistics();
+
+    /** Those of the hosts from {@link #addQuietHost}. */
+    final Statistics quietStatistics = new Statistics();
 
     private final SplittableRandom seeds = new SplittableRandom(1);
     private final List<Relay> relays = new ArrayList<>();
     private final List<Host> hosts = new ArrayList<>();
     private final byte[] resultBytes = new byte[Frames.MAX_LENGTH];
-    private final ByteBuf resultFrame = Unpooled.buffer();
+    private final ByteBuf resultFrame = Unpooled.buffer(Frames.MAX_LENGTH);
     private int nowMillis;
 
     static final class Statistics {
@@ -58,11 +67,18 @@ final class LookupSimulation {
         long offeredCount;
         long timelyCount;
         long missCount;
+        long timeoutCount;
     }
 
-    private record Request(int position, int sentMillis) {}
-
-    private record Result(Request request, int dueMillis) {}
+    /** A frame of results, or a pong if it has no positions. */
+    private static final class Frame {
+        final IntArrayList positions = new IntArrayList(0);
+        boolean isRefused;
+        int receipt;
+        int grant;
+        int pingMillis;
+        int dueMillis;
+    }
 
     LookupSimulation(int relayCount, int resultsPerSecond) {
         for (int index = 0; index < relayCount; index++) {
@@ -76,6 +92,23 @@ final class LookupSimulation {
             int offset = 1 + index / relays.size() % Math.max(1, relays.size() - 1);
             hosts.add(new Host(relays.get(index % relays.size()), relays.get((index + offset) % relays.size())));
         }
+    }
+
+    /** Adds a host whose rate is not that of {@link #runLoad}. */
+    void addQuietHost(int lookupsPerSecond) {
+        addHosts(1);
+        hosts.get(hosts.size() - 1).quietRate = lookupsPerSecond;
+    }
+
+    /** Has the first host ignore its window, and optionally return no receipt. */
+    void makeFirstHostGreedy(boolean returnsReceipts) {
+        hosts.get(0).isGreedy = true;
+        hosts.get(0).connections.forEach(connection -> connection.returnsReceipts = returnsReceipts);
+    }
+
+    /** Returns the answers that each host has had. */
+    IntSummaryStatistics summarizeAnswerCounts() {
+        return hosts.stream().mapToInt(host -> host.answerCount).summaryStatistics();
     }
 
     void offerBurst(int lookupsPerHost) {
@@ -113,7 +146,10 @@ final class LookupSimulation {
         final int resultsPerSecond;
         final StallSchedule stalls = new StallSchedule();
 
-        /** The order of service: one entry for each request, or with {@link #isRoundRobin} for each busy connection. */
+        final SharedWindow window = new SharedWindow(0);
+        final Set<Connection> readable = new LinkedHashSet<>();
+
+        /** The uplink's order of service: one entry for each frame, or with {@link #isRoundRobin} for each busy connection. */
         final ArrayDeque<Connection> schedule = new ArrayDeque<>();
 
         double credit;
@@ -127,13 +163,15 @@ final class LookupSimulation {
             if (hasRelayStalls && stalls.checkStalled()) {
                 return;
             }
-            for (credit = Math.min(credit, 1) + resultsPerSecond / 1000.0;
-                    credit >= 1 && !schedule.isEmpty();
-                    credit--) {
+            readable.forEach(Connection::answerLookups);
+            readable.clear();
+            for (credit = Math.min(credit, 0) + resultsPerSecond / 1000.0; credit > 0 && !schedule.isEmpty(); ) {
                 Connection connection = schedule.remove();
-                connection.results.add(new Result(
-                        connection.requests.remove(), nowMillis + roundTripMillis + connection.jitterMillis));
-                if (isRoundRobin && !connection.requests.isEmpty()) {
+                Frame frame = connection.unsentFrames.remove();
+                credit -= frame.positions.size() * (frame.isRefused ? 0.01 : 1);
+                frame.dueMillis = nowMillis + roundTripMillis + connection.jitterMillis;
+                connection.sentFrames.add(frame);
+                if (isRoundRobin && !connection.unsentFrames.isEmpty()) {
                     schedule.add(connection);
                 }
             }
@@ -143,14 +181,73 @@ final class LookupSimulation {
     /** Delivers results and pongs in order, as TCP does. */
     private final class Connection implements LookupLink {
         final Relay relay;
-        final ArrayDeque<Request> requests = new ArrayDeque<>();
-        final ArrayDeque<Result> results = new ArrayDeque<>();
+        final LinkWindow window;
+        final IntArrayFIFOQueue positions = new IntArrayFIFOQueue();
+        final IntArrayFIFOQueue arrivalMillis = new IntArrayFIFOQueue();
+        final ArrayDeque<Frame> unsentFrames = new ArrayDeque<>();
+        final ArrayDeque<Frame> sentFrames = new ArrayDeque<>();
         final RoundTripEstimator pings = new RoundTripEstimator();
+        boolean returnsReceipts = true;
+        int receipt;
+        int lastReceipt;
+        int pingCount;
+        int pongCount;
         int jitterMillis;
 
         Connection(Relay relay) {
             this.relay = relay;
-            sendRequest(PING_POSITION);
+            window = new LinkWindow(relay.window, 1, () -> lastReceipt += 2);
+            sendPing();
+        }
+
+        void answerLookups() {
+            window.acceptReceipt(receipt, nowMillis);
+            while (arrivalMillis.size() < positions.size()) {
+                arrivalMillis.enqueue(nowMillis);
+            }
+            while (!positions.isEmpty()) {
+                int count = isWindowFixed ? Integer.MAX_VALUE : window.countSendableResults();
+                if (count == 0) {
+                    return;
+                }
+                Frame frame = new Frame();
+                int firstMillis = arrivalMillis.firstInt();
+                frame.isRefused = !isWindowFixed && window.isTooLate(nowMillis - firstMillis);
+                // The lookups of one millisecond stand for one frame.
+                for (count = frame.isRefused ? LookupQueue.BATCH_SIZE : Math.min(count, MAX_FRAME_RESULT_COUNT);
+                        count > 0 && !positions.isEmpty() && arrivalMillis.firstInt() == firstMillis;
+                        count--) {
+                    frame.positions.add(positions.dequeueInt());
+                    arrivalMillis.dequeueInt();
+                }
+                if (!frame.isRefused) {
+                    resultFrame.setIndex(0, RESULT_BYTES * frame.positions.size());
+                    window.recordResults(resultFrame, frame.positions.size(), nowMillis);
+                    frame.receipt = resultFrame.getInt(LookupFrames.RECEIPT);
+                }
+                frame.grant = isWindowFixed ? SealedAnswerSource.MAX_WINDOW_SIZE : window.getGrant();
+                queueFrame(frame);
+            }
+        }
+
+        void queueFrame(Frame frame) {
+            if (!isRoundRobin || unsentFrames.isEmpty()) {
+                relay.schedule.add(this);
+            }
+            unsentFrames.add(frame);
+        }
+
+        @Override
+        public int sendPing() {
+            Frame pong = new Frame();
+            pong.pingMillis = nowMillis;
+            queueFrame(pong);
+            return ++pingCount;
+        }
+
+        @Override
+        public boolean hasPong(int pingNumber) {
+            return pongCount >= pingNumber;
         }
 
         @Override
@@ -178,30 +275,28 @@ final class LookupSimulation {
             for (int offset = Frames.HEADER_LENGTH;
                     offset < frame.writerIndex();
                     offset += LookupFrames.LOOKUP_LENGTH) {
-                sendRequest(frame.getInt(offset));
+                positions.enqueue(frame.getInt(offset));
             }
-        }
-
-        void sendRequest(int position) {
-            if (!isRoundRobin || requests.isEmpty()) {
-                relay.schedule.add(this);
-            }
-            requests.add(new Request(position, nowMillis));
+            receipt = returnsReceipts ? frame.getInt(LookupFrames.RECEIPT) : LookupFrames.NO_RECEIPT;
+            relay.readable.add(this);
         }
 
         void deliverResults(RelayedLookups lookups) throws IOException {
-            while (!results.isEmpty() && results.peek().dueMillis <= nowMillis) {
-                Request request = results.remove().request;
-                if (request.position == PING_POSITION) {
-                    pings.addSample(nowMillis - request.sentMillis);
-                } else {
-                    Frames.beginFrame(resultFrame.clear(), Frames.LOOKUP_RESULTS, 0);
-                    resultFrame
-                            .writeInt(request.position)
-                            .writeShort(Long.BYTES)
-                            .writeLong(0);
-                    lookups.receiveResults(this, resultFrame);
+            while (!sentFrames.isEmpty() && sentFrames.peek().dueMillis <= nowMillis) {
+                Frame frame = sentFrames.remove();
+                if (frame.positions.isEmpty()) {
+                    pings.addSample(nowMillis - frame.pingMillis);
+                    if (pongCount++ == 0) {
+                        window.setRoundTrip(pings.getMillis());
+                    }
+                    continue;
                 }
+                Frames.beginFrame(resultFrame.clear(), Frames.LOOKUP_RESULTS, 0);
+                resultFrame.setInt(LookupFrames.RECEIPT, frame.receipt).setInt(LookupFrames.GRANT, frame.grant);
+                int length = frame.isRefused ? LookupFrames.REFUSED : Long.BYTES;
+                frame.positions.forEach(position ->
+                        resultFrame.writeInt(position).writeShort(length).writeZero(frame.isRefused ? 0 : length));
+                lookups.receiveResults(this, resultFrame);
             }
         }
     }
@@ -217,12 +312,19 @@ final class LookupSimulation {
         boolean isTimerRunning;
         int timerMillis;
         int openCount;
+        int answerCount;
+        int quietRate;
+        boolean isGreedy;
 
         Host(Relay first, Relay second) {
             connections =
                     Stream.of(first, second).distinct().map(Connection::new).toList();
             lookups.setListener(this);
             connections.forEach(connection -> lookups.addLink(connection, connection.relay.equals(first)));
+        }
+
+        Statistics getStatistics() {
+            return quietRate > 0 ? quietStatistics : statistics;
         }
 
         void startTimer() {
@@ -233,14 +335,14 @@ final class LookupSimulation {
         }
 
         void offerLookups(int count) {
-            statistics.offeredCount += count;
+            getStatistics().offeredCount += count;
             for (int index = 0; index < count; index++) {
                 deferredTags.enqueue(nowMillis);
             }
         }
 
         void runStep(int lookupsPerSecond) throws IOException {
-            offerLookups((lookupsPerSecond + random.nextInt(1000)) / 1000);
+            offerLookups(((quietRate > 0 ? quietRate : lookupsPerSecond) + random.nextInt(1000)) / 1000);
             for (Connection connection : connections) {
                 connection.jitterMillis = random.nextInt(maxJitterMillis + 1);
             }
@@ -256,14 +358,14 @@ final class LookupSimulation {
 
         void runTimers() {
             if (isTimerRunning && nowMillis - timerMillis >= Timing.TIMER_MILLIS) {
-                isTimerRunning = lookups.checkTimeouts(Math.min(nowMillis - timerMillis, 2 * Timing.TIMER_MILLIS), 0);
+                isTimerRunning = lookups.checkTimeouts(Math.min(nowMillis - timerMillis, 2 * Timing.TIMER_MILLIS));
                 timerMillis = nowMillis;
             }
             if ((nowMillis + phaseMillis) % Timing.TICK_MILLIS == 0) {
                 lookups.runTick();
             }
             if ((nowMillis + phaseMillis) % Timing.REPLY_TIMEOUT_MILLIS == 0) {
-                connections.forEach(connection -> connection.sendRequest(PING_POSITION));
+                connections.forEach(Connection::sendPing);
             }
         }
 
@@ -271,7 +373,7 @@ final class LookupSimulation {
             while (!deferredTags.isEmpty() && nowMillis - deferredTags.firstInt() > maxDeferralMillis) {
                 deferredTags.dequeueInt();
             }
-            int windowSize = isWindowFixed ? SealedAnswerSource.MAX_WINDOW_SIZE : lookups.getWindowSize();
+            int windowSize = isWindowFixed || isGreedy ? SealedAnswerSource.MAX_WINDOW_SIZE : lookups.getWindowSize();
             int maxOpenCount = openCount + lookupsPerPath * (windowSize - openCount);
             while (!deferredTags.isEmpty() && openCount < maxOpenCount) {
                 int tag = deferredTags.dequeueInt();
@@ -286,14 +388,22 @@ final class LookupSimulation {
         @Override
         public void onSealedAnswer(int tag, byte[] bytes, int offset, int length) {
             openCount--;
-            statistics.answerMillis.accept(nowMillis - tag);
-            statistics.timelyCount += nowMillis - tag <= ROUND_MILLIS ? 1 : 0;
+            answerCount++;
+            getStatistics().answerMillis.accept(nowMillis - tag);
+            getStatistics().timelyCount += nowMillis - tag <= ROUND_MILLIS ? 1 : 0;
         }
 
         @Override
         public void onSealedMiss(int tag, boolean isAwaited) {
             openCount--;
-            statistics.missCount++;
+            getStatistics().missCount++;
+        }
+
+        @Override
+        public void onSealedTimeout(int tag) {
+            openCount--;
+            getStatistics().timeoutCount++;
+ deferredTags.enqueueFirst(tag);
         }
 
         @Override

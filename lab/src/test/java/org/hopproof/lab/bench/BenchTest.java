@@ -157,7 +157,7 @@ class BenchTest {
                 .mapToObj(nanos -> createIntervalUntil(
                         nanos,
                         maxDelayMillis + hostStalls.sumMillis(createIntervalUntil(nanos, Timing.REPLY_TIMEOUT_MILLIS))))
-                .filter(expiry -> !explainsTimeout(relayStalls, expiry, Timing.LOOKUP_TIMEOUT_MILLIS)
+                .filter(expiry -> !explainsTimeout(relayStalls, expiry, Timing.REPLY_TIMEOUT_MILLIS)
                         && !explainsTimeout(hostStalls, expiry, Timing.LINK_TIMEOUT_MILLIS))
                 .count();
     }

@@ -84,7 +84,8 @@ class TimingTest {
 
     @Test
     void plantedEarlyLookupTimeoutIsDetected() throws Exception {
-        mutateClass("transport", "transport/LookupClock", "Timing.LOOKUP_TIMEOUT_MILLIS", "60");
+        mutateClass(
+                "transport", "transport/LookupQueue", "getSilenceMillis() > Timing.REPLY_TIMEOUT_MILLIS", "getSilenceMillis() > 60");
 
         assertThat(simulateReset(1, RELAY_PAUSE_MILLIS, 0)).containsKey("live_questions");
     }

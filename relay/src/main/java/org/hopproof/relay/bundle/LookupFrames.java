@@ -1,5 +1,6 @@
 package org.hopproof.relay.bundle;
 
+import io.netty.buffer.Unpooled;
 import io.netty.buffer.ByteBuf;
 import java.io.IOException;
 import org.hopproof.relay.link.Frames;
@@ -10,10 +11,21 @@ import org.hopproof.relay.link.Frames;
  *
  * <pre>
  * lookup = tag (4) | prover (4) | epoch (4) | id (16)
- * result = tag (4) | MISS, AWAITED or the length (2) | sealed answer
+ * result = tag (4) | MISS, AWAITED, REFUSED or the length (2) | sealed answer
  * </pre>
+ *
+ * The header of results has a {@link #RECEIPT} and a {@link #GRANT}. That of lookups repeats the latest receipt, and a
+ * host that has no lookup sends it alone.
  */
 public final class LookupFrames {
+    /** In the header: a random number that the host returns once it has the frame, or {@link #NO_RECEIPT}. */
+    public static final int RECEIPT = Frames.SOURCE_HOST;
+
+    public static final int NO_RECEIPT = 0;
+
+    /** In the header of results: the lookups that the host should have outstanding on this link. */
+    public static final int GRANT = Frames.TARGET_HOST;
+
     public static final int PROVER = 4;
     public static final int EPOCH = 8;
     public static final int ID_HIGH = 12;
@@ -35,12 +47,17 @@ public final class LookupFrames {
     /** The relay expects the bundle of that epoch within seconds. */
     public static final int AWAITED = 1;
 
+    /** The lookup has waited too long for the relay's bandwidth. */
+    public static final int REFUSED = 2;
+
     /** Receives the results of one frame. */
     public interface ResultListener {
         /** The sealed answer is the {@code length} bytes at {@code offset} of {@code frame}. */
         void onHit(int tag, ByteBuf frame, int offset, int length);
 
         void onMiss(int tag, boolean isAwaited);
+
+        void onRefusal(int tag);
     }
 
     private LookupFrames() {}
@@ -50,16 +67,28 @@ public final class LookupFrames {
         frame.writeInt(tag).writeInt(prover).writeInt(epoch).writeLong(idHigh).writeLong(idLow);
     }
 
+    /** Reads all of {@code lookups}, and returns a frame that refuses them. */
+    public static ByteBuf createRefusals(ByteBuf lookups) {
+        ByteBuf frame = Unpooled.buffer();
+        Frames.beginFrame(frame, Frames.LOOKUP_RESULTS, 0);
+        for (; lookups.isReadable(); lookups.skipBytes(LOOKUP_LENGTH)) {
+            frame.writeInt(lookups.getInt(lookups.readerIndex())).writeShort(REFUSED);
+        }
+        return Frames.endFrame(frame, 0);
+    }
+
     /** Reads a frame that starts at index 0. Throws at a truncated result, after passing on those before it. */
     public static void readResults(ByteBuf frame, ResultListener listener) throws IOException {
         int end = frame.writerIndex();
         for (int offset = Frames.HEADER_LENGTH; offset < end; ) {
             int answerOffset = offset + RESULT_HEADER_LENGTH;
             int length = answerOffset <= end ? frame.getUnsignedShort(offset + Integer.BYTES) : MISS;
-            int nextOffset = answerOffset + (length > AWAITED ? length : 0);
+            int nextOffset = answerOffset + (length > REFUSED ? length : 0);
             if (nextOffset > end) {
                 throw new IOException("the result at offset " + offset + " exceeds the frame's " + end + " bytes");
-            } else if (length > AWAITED) {
+            } else if (length == REFUSED) {
+                listener.onRefusal(frame.getInt(offset));
+            } else if (length > REFUSED) {
                 listener.onHit(frame.getInt(offset), frame, answerOffset, length);
             } else {
                 listener.onMiss(frame.getInt(offset), length == AWAITED);

@@ -35,6 +35,8 @@ public abstract class Link extends ChannelInboundHandlerAdapter {
     private boolean isReady;
     private volatile boolean isPeerDraining;
     private int silenceMillis;
+    private int pingCount;
+    private int pongCount;
     private int receivedFrameCount;
 
     protected Link(Channel channel, boolean isInitiator, QueueBudget budget) {
@@ -163,8 +165,14 @@ public abstract class Link extends ChannelInboundHandlerAdapter {
         outbox.setWriteInterval(TimeUnit.MILLISECONDS.toNanos(millis));
     }
 
-    public final void sendPing() {
+    /** Returns the ping's number, for {@link #hasPong}. */
+    public final int sendPing() {
         sendControl(Frames.createHeader(Frames.PING).setInt(Frames.SOURCE_HOST, readMicros()));
+        return ++pingCount;
+    }
+
+    public final boolean hasPong(int pingNumber) {
+        return pongCount - pingNumber >= 0;
     }
 
     public final void close() {
@@ -234,6 +242,7 @@ public abstract class Link extends ChannelInboundHandlerAdapter {
             sendControl(frame.setByte(Frames.TYPE, Frames.PONG));
         } else if (type == Frames.PONG) {
             int millis = Math.max(0, readMicros() - frame.getInt(Frames.SOURCE_HOST)) / 1_000;
+            pongCount++;
             roundTrip.addSample(millis);
             handleRoundTrip(millis);
         } else if (type == Frames.DATAGRAM_KEYS) {

@@ -223,7 +223,7 @@ final class Outbox {
     }
 
     private boolean hasRequests() {
-        return requests != null && !requests.isEmpty();
+        return requests != null && requests.hasSendableReplies();
     }
 
     private synchronized boolean canReply() {

@@ -11,10 +11,15 @@ import java.util.Objects;
  * are made only when the connection takes them. Confined to the link's event loop.
  */
 public final class RequestQueue {
-    /** Returns whole frames, and moves the reader index of {@code request} past the part that they answer. */
     @FunctionalInterface
     public interface Handler {
+        /** Returns whole frames, and moves the reader index of {@code request} past the part that they answer. */
         ByteBuf createReplies(ByteBuf request) throws IOException;
+
+        /** After false, the requests wait for the next {@link Link#sendReplies}. */
+        default boolean canReply() {
+            return true;
+        }
     }
 
     private final FairQueue frames;
@@ -33,6 +38,10 @@ public final class RequestQueue {
 
     public boolean isEmpty() {
         return !current.isReadable() && frames.isEmpty();
+    }
+
+    boolean hasSendableReplies() {
+        return !isEmpty() && handler.canReply();
     }
 
     ByteBuf pollReplies() throws IOException {

@@ -14,9 +14,6 @@ public final class Timing {
      */
     public static final int RETRY_MILLIS = 30;
 
-    /** A lookup ends as a miss when its relay makes no progress for this long, beyond its round trip. That leaves time for a live question. */
-    public static final int LOOKUP_TIMEOUT_MILLIS = 80;
-
     /** The least time between two attempts to reach a failing host or relay, or to find a missing bundle. */
     public static final int PROBE_INTERVAL_MILLIS = 100;
 
@@ -29,7 +26,7 @@ public final class Timing {
     /** The longest round trip of a working route, its queues included. */
     public static final int MAX_ROUND_TRIP_MILLIS = 500;
 
-    /** Ends a question, and any other wait for one reply. A link is pinged at this interval. */
+    /** Ends a question or a lookup, and any other wait for one reply. A link is pinged at this interval. */
     public static final int REPLY_TIMEOUT_MILLIS = 1_000;
 
     /** A silent link is closed after this, and a starting host stops waiting for silent relays and hosts. */

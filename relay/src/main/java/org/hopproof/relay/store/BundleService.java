@@ -55,7 +55,7 @@ public final class BundleService implements AutoCloseable {
     private boolean isDrainPending;
     private boolean isClosed;
 
-    /** Loads the stored bundles. {@code readerLoops} are the event loops that may call {@link #createReplies}. */
+    /** Loads the stored bundles. {@code readerLoops} are the event loops that answer lookups and reads. */
     public BundleService(
             BundleSettings settings,
             BundlePeers peers,
@@ -83,26 +83,21 @@ public final class BundleService implements AutoCloseable {
         return store.isReady();
     }
 
-    /**
-     * Answers the start of a {@link Frames#LOOKUPS} or a whole {@link BundleFrames#READ}, and moves the reader index of
-     * {@code request} past what it has answered. The caller releases the result.
-     */
-    public ByteBuf createReplies(ByteBuf request, ByteBufAllocator allocator) throws IOException {
-        if (request.getByte(Frames.TYPE) == Frames.BUNDLES) {
-            BundleFrames.Chunk chunk = BundleFrames.readChunk(request);
-            ByteBuf reply = BundleFrames.createReadReply(
-                    chunk, peers.getOwnIndex() < 0 ? List.of() : store.findCandidates(chunk.header()));
-            counters.sentBytes.add(BundleFrames.getOperation(reply) == BundleFrames.DATA ? chunk.getLength() : 0);
-            return reply;
-        }
-        request.readerIndex(Math.max(request.readerIndex(), Frames.HEADER_LENGTH));
-        if (request.readableBytes() % LookupFrames.LOOKUP_LENGTH != 0) {
-            throw new IOException(request.readableBytes() + " bytes are not a whole number of lookups");
-        }
+    /** Answers a {@link BundleFrames#READ}, and moves its reader index to its end. The caller releases the result. */
+    public ByteBuf createReadReply(ByteBuf request) throws IOException {
+        BundleFrames.Chunk chunk = BundleFrames.readChunk(request);
+        ByteBuf reply = BundleFrames.createReadReply(
+                chunk, peers.getOwnIndex() < 0 ? List.of() : store.findCandidates(chunk.header()));
+        counters.sentBytes.add(BundleFrames.getOperation(reply) == BundleFrames.DATA ? chunk.getLength() : 0);
+        return reply;
+    }
+
+    /** See {@link LookupHandler#createResults}. */
+    public ByteBuf createResults(ByteBuf lookups, int maxCount, ByteBufAllocator allocator) {
         if (!lookupHandlers.isSet()) {
             lookupHandlers.set(new LookupHandler(store, counters));
         }
-        return lookupHandlers.get().createResults(request, allocator);
+        return lookupHandlers.get().createResults(lookups, maxCount, allocator);
     }
 
     /** Takes a {@link Frames#BUNDLES} other than a read, from any thread. A peer that floods loses its own frames. */

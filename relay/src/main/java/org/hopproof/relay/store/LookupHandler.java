@@ -36,9 +36,9 @@ public final class LookupHandler {
         this.counters = counters;
     }
 
-    /** Reads up to one batch of lookups, and returns a frame with their results. The caller releases it. */
-    public ByteBuf createResults(ByteBuf lookups, ByteBufAllocator allocator) {
-        int count = Math.min(BATCH_COUNT, lookups.readableBytes() / LookupFrames.LOOKUP_LENGTH);
+    /** Reads up to {@code maxCount} lookups, and returns a frame with their results. The caller releases it. */
+    public ByteBuf createResults(ByteBuf lookups, int maxCount, ByteBufAllocator allocator) {
+        int count = Math.min(Math.min(BATCH_COUNT, maxCount), lookups.readableBytes() / LookupFrames.LOOKUP_LENGTH);
         findEntries(lookups, count);
         int capacity = Math.min(Frames.TLS_RECORD_LENGTH, Frames.HEADER_LENGTH + count * MAX_RESULT_LENGTH);
         ByteBuf frame = allocator.directBuffer(capacity, capacity);

@@ -55,7 +55,7 @@ class LookupHandlerTest {
                 bundle.getIdHigh(entryIndex),
                 bundle.getIdLow(entryIndex));
         ByteBuf results =
-                new LookupHandler(node.store, node.counters).createResults(lookups, UnpooledByteBufAllocator.DEFAULT);
+                new LookupHandler(node.store, node.counters).createResults(lookups, 1, UnpooledByteBufAllocator.DEFAULT);
         try {
             return ByteBufUtil.getBytes(results.skipBytes(Frames.HEADER_LENGTH + LookupFrames.RESULT_HEADER_LENGTH));
         } finally {

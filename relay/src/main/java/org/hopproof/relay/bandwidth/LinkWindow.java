@@ -1,0 +1,140 @@
+package org.hopproof.relay.bandwidth;
+
+import static org.hopproof.relay.bandwidth.SharedWindow.QUEUE_MILLIS;
+
+import io.netty.buffer.ByteBuf;
+import java.util.ArrayDeque;
+import java.util.function.IntSupplier;
+import org.hopproof.relay.bundle.LookupFrames;
+import org.hopproof.relay.link.Timing;
+
+/**
+ * The results in flight on one link to a host, and that link's part of the {@link SharedWindow}. A frame of results
+ * names a random receipt, which the host returns, so it cannot acknowledge what it has not received. Bytes on their way
+ * over a long route are in no queue, so they are charged only in part. Not thread-safe.
+ */
+public final class LinkWindow {
+    /** Results of up to this many bytes in all need no receipt, which spares a quiet host a packet for each lookup. */
+    private static final int MAX_UNTRACKED_BYTES = 4 << 10;
+
+    /** Bounds the share that a host gains by delaying its receipts while the relay is idle. */
+    private static final int MAX_ROUND_TRIP_MILLIS = 4 * QUEUE_MILLIS;
+
+    /** A host keeps half a share more outstanding than is in flight, so that the relay has lookups when a receipt arrives. */
+    private static final float GRANT_PER_SHARE = 1.5f;
+
+    /** Four times the wait of a host that keeps to its grant. */
+    private static final int MAX_WAIT_MILLIS = 2 * QUEUE_MILLIS;
+
+    /** The weight of one frame in {@link #meanResultBytes}. */
+    private static final float SAMPLE_WEIGHT = 1f / 8;
+
+    private record Flight(int receipt, int byteCount, int chargedBytes, long period, long sendMillis, boolean isUnqueued) {}
+
+    private final SharedWindow shared;
+    private final int linkCount;
+    private final IntSupplier random;
+    private final ArrayDeque<Flight> flights = new ArrayDeque<>(1);
+    private long chargedBytes;
+    private int untrackedBytes;
+    private int roundTripMillis;
+    private float meanResultBytes = 512;
+    private long activePeriod = -1;
+    private long blockedPeriod = -1;
+
+    /** {@code linkCount} is the number of the host's links to this relay, which divide its share. */
+    public LinkWindow(SharedWindow shared, int linkCount, IntSupplier random) {
+        this.shared = shared;
+        this.linkCount = linkCount;
+        this.random = random;
+    }
+
+    /** Sets the round trip that holds until results have measured it, from a ping that may have met the queue. */
+    public void setRoundTrip(int millis) {
+        roundTripMillis = Math.max(0, Math.min(MAX_ROUND_TRIP_MILLIS, millis - shared.estimateQueueMillis()));
+    }
+
+    /** Returns the bytes in flight for each charged one. */
+    private float getRouteFactor() {
+        return (float) (QUEUE_MILLIS + roundTripMillis) / QUEUE_MILLIS;
+    }
+
+    /** Returns how many of the waiting lookups may be answered now. With 0, a receipt is due. */
+    public int countSendableResults() {
+        int count = (int) (shared.getSendableBytes(chargedBytes, linkCount) * getRouteFactor() / meanResultBytes);
+        if (count > 0) {
+            return count;
+        }
+        blockedPeriod = shared.recordBlockedLink(blockedPeriod, linkCount);
+        return flights.isEmpty() ? 1 : 0;
+    }
+
+    /** Counts {@code frame}, which has {@code resultCount} results, and writes its receipt and the host's grant into it. */
+    public void recordResults(ByteBuf frame, int resultCount, long nowMillis) {
+        int frameBytes = frame.readableBytes();
+        meanResultBytes += ((float) frameBytes / Math.max(1, resultCount) - meanResultBytes) * SAMPLE_WEIGHT;
+        untrackedBytes += frameBytes;
+        int receipt = LookupFrames.NO_RECEIPT;
+        if (untrackedBytes >= Math.min(MAX_UNTRACKED_BYTES, shared.getFairShareBytes() / linkCount / 2)) {
+            receipt = random.getAsInt() | 1;
+            int charge = (int) (untrackedBytes / getRouteFactor());
+            boolean isUnqueued = shared.isDrained();
+            activePeriod = shared.chargeBytes(charge, activePeriod, linkCount, nowMillis);
+            flights.add(new Flight(receipt, untrackedBytes, charge, activePeriod, nowMillis, isUnqueued));
+            chargedBytes += charge;
+            untrackedBytes = 0;
+        }
+        frame.setInt(LookupFrames.RECEIPT, receipt).setInt(LookupFrames.GRANT, getGrant());
+    }
+
+    /** Returns the lookups that the host should have outstanding on this link. */
+    public int getGrant() {
+        return (int) (GRANT_PER_SHARE * shared.getFairShareBytes() / linkCount * getRouteFactor() / meanResultBytes);
+    }
+
+    /**
+     * Returns whether lookups that have waited here for {@code waitMillis} are refused. A host learns of a flood only a
+     * round trip after its start, and what it has sent by then would keep all its later lookups late.
+     */
+    public boolean isTooLate(int waitMillis) {
+        return waitMillis > MAX_WAIT_MILLIS + roundTripMillis;
+    }
+
+    /** Ends the flights up to the one with {@code receipt}, if any has it, and those that the host has given up. */
+    public void acceptReceipt(int receipt, long nowMillis) {
+        int count = 0;
+        int acknowledgedCount = 0;
+        for (Flight flight : flights) {
+            count++;
+            if (flight.receipt == receipt) {
+                acknowledgedCount = count;
+                addRoundTripSample((int) (nowMillis - flight.sendMillis), flight.isUnqueued);
+                break;
+            }
+        }
+        for (; acknowledgedCount > 0; acknowledgedCount--) {
+            releaseOldest(true, nowMillis);
+        }
+        while (!flights.isEmpty() && nowMillis - flights.element().sendMillis > Timing.REPLY_TIMEOUT_MILLIS) {
+            releaseOldest(false, nowMillis);
+        }
+    }
+
+    /** The estimate rises only with a flight that met no queue. */
+    private void addRoundTripSample(int millis, boolean isUnqueued) {
+        roundTripMillis = Math.min(isUnqueued ? MAX_ROUND_TRIP_MILLIS : roundTripMillis, millis);
+    }
+
+    private void releaseOldest(boolean isDelivered, long nowMillis) {
+        Flight flight = flights.remove();
+        chargedBytes -= flight.chargedBytes;
+        shared.releaseBytes(flight.period, flight.chargedBytes, isDelivered ? flight.byteCount : 0, nowMillis);
+    }
+
+    /** Follows the end of the link. */
+    public void releaseAll(long nowMillis) {
+        while (!flights.isEmpty()) {
+            releaseOldest(false, nowMillis);
+        }
+    }
+}
