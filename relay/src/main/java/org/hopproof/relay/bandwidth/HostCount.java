@@ -1,25 +1,28 @@
 package org.hopproof.relay.bandwidth;
 
-/** The number of hosts that have lately been in some state. It rises at once and falls over a few periods. One thread at a time changes it. */
+/**
+ * The number of hosts that have lately been in some state, of which each of a host's links is an equal part. It rises at
+ * once and falls over a few periods. Thread-safe.
+ */
 final class HostCount {
     private static final float DECAY_PER_PERIOD = 0.75f;
+    private static final int PARTS_PER_HOST = 1 << 16;
 
-    private float periodCount;
+    private long partCount;
     private volatile float recentCount = 1;
 
-    /** Returns at least 1. Thread-safe. */
+    /** Returns at least 1. */
     float getCount() {
         return recentCount;
     }
 
-    /** Call it at most once in a period for each of a host's {@code linkCount} links. */
-    void addLink(int linkCount) {
-        periodCount += 1f / linkCount;
-        recentCount = Math.max(recentCount, periodCount);
+    /** Follows each time that one of a host's {@code linkCount} links enters or leaves the state. */
+    synchronized void updateLink(boolean hasEntered, int linkCount) {
+        partCount += (hasEntered ? PARTS_PER_HOST : -PARTS_PER_HOST) / linkCount;
+        recentCount = Math.max(recentCount, (float) partCount / PARTS_PER_HOST);
     }
 
-    void endPeriod() {
-        recentCount = Math.max(1, Math.max(periodCount, DECAY_PER_PERIOD * recentCount));
-        periodCount = 0;
+    synchronized void endPeriod() {
+        recentCount = Math.max(1, Math.max((float) partCount / PARTS_PER_HOST, DECAY_PER_PERIOD * recentCount));
     }
 }

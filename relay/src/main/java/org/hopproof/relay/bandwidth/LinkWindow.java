@@ -38,9 +38,11 @@ public final class LinkWindow {
     private long chargedBytes;
     private int untrackedBytes;
     private int roundTripMillis;
+    private int seriesCount;
+    private int seriesMinMillis;
+    private long seriesStartMillis;
     private float meanResultBytes = 512;
-    private long activePeriod = -1;
-    private long blockedPeriod = -1;
+    private boolean isBlocked;
 
     /** {@code linkCount} is the number of the host's links to this relay, which divide its share. */
     public LinkWindow(SharedWindow shared, int linkCount, IntSupplier random) {
@@ -65,8 +67,19 @@ public final class LinkWindow {
         if (count > 0) {
             return count;
         }
-        blockedPeriod = shared.recordBlockedLink(blockedPeriod, linkCount);
-        return flights.isEmpty() ? 1 : 0;
+        if (flights.isEmpty()) {
+            return 1;
+        }
+        shared.recordBlockedLink();
+        setBlocked(true);
+        return 0;
+    }
+
+    private void setBlocked(boolean newValue) {
+        if (isBlocked != newValue) {
+            isBlocked = newValue;
+            shared.blockedHosts.updateLink(newValue, linkCount);
+        }
     }
 
     /** Counts {@code frame}, which has {@code resultCount} results, and writes its receipt and the host's grant into it. */
@@ -79,8 +92,11 @@ public final class LinkWindow {
             receipt = random.getAsInt() | 1;
             int charge = (int) (untrackedBytes / getRouteFactor());
             boolean isUnqueued = shared.isDrained();
-            activePeriod = shared.chargeBytes(charge, activePeriod, linkCount, nowMillis);
-            flights.add(new Flight(receipt, untrackedBytes, charge, activePeriod, nowMillis, isUnqueued));
+            if (flights.isEmpty()) {
+                shared.activeHosts.updateLink(true, linkCount);
+            }
+            long period = shared.chargeBytes(charge, nowMillis);
+            flights.add(new Flight(receipt, untrackedBytes, charge, period, nowMillis, isUnqueued));
             chargedBytes += charge;
             untrackedBytes = 0;
         }
@@ -108,7 +124,7 @@ public final class LinkWindow {
             count++;
             if (flight.receipt == receipt) {
                 acknowledgedCount = count;
-                addRoundTripSample((int) (nowMillis - flight.sendMillis), flight.isUnqueued);
+                addRoundTripSample((int) (nowMillis - flight.sendMillis), flight.isUnqueued, nowMillis);
                 break;
             }
         }
@@ -120,14 +136,25 @@ public final class LinkWindow {
         }
     }
 
-    /** The estimate rises only with a flight that met no queue. */
-    private void addRoundTripSample(int millis, boolean isUnqueued) {
-        roundTripMillis = Math.min(isUnqueued ? MAX_ROUND_TRIP_MILLIS : roundTripMillis, millis);
+    /** The estimate rises only with flights that met no queue, to the shortest of a series, which a stall cannot raise. */
+    private void addRoundTripSample(int millis, boolean isUnqueued, long nowMillis) {
+        if (isUnqueued && (seriesCount == 0 || nowMillis - seriesStartMillis > Timing.REPLY_TIMEOUT_MILLIS)) {
+            seriesCount = 0;
+            seriesStartMillis = nowMillis;
+            seriesMinMillis = MAX_ROUND_TRIP_MILLIS;
+        }
+        seriesCount = isUnqueued ? seriesCount + 1 : 0;
+        seriesMinMillis = Math.min(seriesMinMillis, millis);
+        roundTripMillis = seriesCount > 1 ? seriesMinMillis : Math.min(roundTripMillis, millis);
     }
 
     private void releaseOldest(boolean isDelivered, long nowMillis) {
         Flight flight = flights.remove();
         chargedBytes -= flight.chargedBytes;
+        setBlocked(false);
+        if (flights.isEmpty()) {
+            shared.activeHosts.updateLink(false, linkCount);
+        }
         shared.releaseBytes(flight.period, flight.chargedBytes, isDelivered ? flight.byteCount : 0, nowMillis);
     }
 

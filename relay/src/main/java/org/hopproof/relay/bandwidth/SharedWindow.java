@@ -39,12 +39,15 @@ public final class SharedWindow {
     private static final int DRAIN_COUNT = 8;
     private static final int MAX_CONGESTED_COUNT = 300;
 
+    /** The hosts with results in flight, and those of them that have had to wait since their last receipt. */
+    final HostCount activeHosts = new HostCount();
+
+    final HostCount blockedHosts = new HostCount();
+
     /** The unacknowledged bytes by the period of their sending. */
     private final long[] chargedBytes = new long[SAMPLE_COUNT];
 
     private final long[] rateSamples = new long[SAMPLE_COUNT];
-    private final HostCount activeHosts = new HostCount();
-    private final HostCount blockedHosts = new HostCount();
     private int nextSampleIndex;
     private long maxSampleBytes = INITIAL_BYTES;
     private long totalChargedBytes;
@@ -52,7 +55,7 @@ public final class SharedWindow {
     private long period;
     private long periodStartMillis;
     private long deliveredBytes;
-    private boolean isPeriodCongested;
+    private long lastCongestedPeriod = -SAMPLE_COUNT - 1;
     private long previousDeliveredBytes;
     private long previousPeriodMillis = QUEUE_MILLIS;
 
@@ -92,7 +95,8 @@ public final class SharedWindow {
         float dynamicBytes = (float) (SHARE_PER_FREE_BYTE * freeBytes - linkBytes * linkCount)
                 / (linkCount + SHARE_PER_FREE_BYTE);
         // This part of an equal share lets a quiet host send a burst without waiting for the others to give way.
-        return Math.max(dynamicBytes, GUARANTEED_SHARE * usableBytes / (activeHosts.getCount() * linkCount) - linkBytes);
+        float guaranteedBytes = GUARANTEED_SHARE * usableBytes / (activeHosts.getCount() * linkCount) - linkBytes;
+        return Math.max(guaranteedBytes, Math.min(dynamicBytes, getFairShareBytes() / linkCount - linkBytes));
     }
 
     synchronized int estimateQueueMillis() {
@@ -101,20 +105,13 @@ public final class SharedWindow {
 
     /** Returns whether so little is in flight that a result sent now measures its link's round trip. */
     synchronized boolean isDrained() {
-        return totalChargedBytes <= (remainingDrainCount > 0 ? 2 : 1) * windowBytes / DRAINED_DIVISOR
-                || maxSampleBytes == MIN_BYTES;
+        boolean isQuiet = remainingDrainCount > 0 || period - lastCongestedPeriod > SAMPLE_COUNT;
+        return (isQuiet && totalChargedBytes <= 2 * maxSampleBytes / DRAINED_DIVISOR) || maxSampleBytes == MIN_BYTES;
     }
 
-    /**
-     * Counts {@code byteCount} as in flight, and returns the period that {@link #releaseBytes} needs.
-     *
-     * @param lastPeriod the result of the last call for the same link, which is one of a host's {@code linkCount}
-     */
-    synchronized long chargeBytes(long byteCount, long lastPeriod, int linkCount, long nowMillis) {
+    /** Counts {@code byteCount} as in flight, and returns the period that {@link #releaseBytes} needs. */
+    synchronized long chargeBytes(long byteCount, long nowMillis) {
         advanceTime(nowMillis);
-        if (lastPeriod != period) {
-            activeHosts.addLink(linkCount);
-        }
         addCharge(period, byteCount);
         updateWindow();
         return period;
@@ -130,15 +127,15 @@ public final class SharedWindow {
         updateWindow();
     }
 
-    /** Notes that a link has lookups and no share left. The parameters and the result are as for {@link #chargeBytes}. */
-    synchronized long recordBlockedLink(long lastPeriod, int linkCount) {
+    /** Notes that a link has lookups and no share left. */
+    synchronized void recordBlockedLink() {
         if (2 * totalChargedBytes >= usableBytes) {
-            isPeriodCongested = true;
+            lastCongestedPeriod = period;
         }
-        if (lastPeriod != period) {
-            blockedHosts.addLink(linkCount);
-        }
-        return period;
+    }
+
+    private boolean isPeriodCongested() {
+        return lastCongestedPeriod == period;
     }
 
     private void addCharge(long chargePeriod, long byteCount) {
@@ -160,11 +157,10 @@ public final class SharedWindow {
                     (previousDeliveredBytes + deliveredBytes) * QUEUE_MILLIS / (previousPeriodMillis + elapsedMillis));
             startDrainIfDue();
         }
-        congestedMillis += isPeriodCongested ? QUEUE_MILLIS : 0;
+        congestedMillis += isPeriodCongested() ? QUEUE_MILLIS : 0;
         previousDeliveredBytes = deliveredBytes;
         previousPeriodMillis = elapsedMillis;
         deliveredBytes = 0;
-        isPeriodCongested = false;
         periodStartMillis = nowMillis;
         for (long count = Math.min(SAMPLE_COUNT, elapsedMillis / QUEUE_MILLIS); count > 0; count--) {
             period++;
@@ -176,7 +172,7 @@ public final class SharedWindow {
 
     /** Without congestion the rate shows the demand, which is only a lower bound of the bandwidth. */
     private void addRateSample(long sampleBytes) {
-        if (isPeriodCongested || sampleBytes > maxSampleBytes) {
+        if (isPeriodCongested() || sampleBytes > maxSampleBytes) {
             rateSamples[nextSampleIndex] = sampleBytes;
             nextSampleIndex = (nextSampleIndex + 1) % SAMPLE_COUNT;
             maxSampleBytes = Math.max(MIN_BYTES, Arrays.stream(rateSamples).max().orElseThrow());
@@ -184,7 +180,7 @@ public final class SharedWindow {
     }
 
     private void startDrainIfDue() {
-        congestedCount = isPeriodCongested ? congestedCount + 1 : 0;
+        congestedCount = isPeriodCongested() ? congestedCount + 1 : 0;
         // The initial window is no measurement.
         peakBytes = maxSampleBytes == INITIAL_BYTES ? 0 : Math.max(peakBytes, maxSampleBytes);
         if (4 * maxSampleBytes < 3 * peakBytes || congestedCount == MAX_CONGESTED_COUNT) {

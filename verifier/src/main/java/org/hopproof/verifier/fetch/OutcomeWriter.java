@@ -103,6 +103,13 @@ final class OutcomeWriter {
         wakeWaiters(cache, keepsWaiters ? AnswerCache.NO_END : end, outcome);
     }
 
+    /** The lookup's paths look it up again if they have the time. A live question would only add to the relays' load. */
+    void writeTimeout() {
+        AnswerCache cache = questions.getOwner().cache();
+        int end = closeQuestion(cache);
+        wakeWaiters(cache, questions.isPrivateLookup() ? AnswerCache.NO_END : end, Waiters.CHANGED);
+    }
+
     /** A question whose link tokens were refused is repeated without them, unless such a question is in flight. */
     void writeFailure(Reason reason) {
         AnswerCache cache = questions.getOwner().cache();
