@@ -435,14 +435,19 @@ public final class Relay implements AutoCloseable {
                 }
                 frame.setInt(Frames.SOURCE_HOST, hostIndex).setInt(Frames.SOURCE_RELAY, ownIndex);
             } else if (frame.getInt(Frames.SOURCE_RELAY) != relayIndex
-                    || frame.getInt(Frames.TARGET_RELAY) != ownIndex
-                    || !(isBounce
-                            || isRelayOf(directorySupplier.get(), relayIndex, frame.getInt(Frames.SOURCE_HOST)))) {
-                // A relay speaks only for the hosts that chose it.
+                    || frame.getInt(Frames.TARGET_RELAY) != ownIndex) {
                 return;
             }
-            // Both hosts of a bounce are only the other relay's claim, so it counts to that relay's own flow.
-            int flowId = isBounce ? Integer.MIN_VALUE + relayIndex : frame.getInt(Frames.SOURCE_HOST);
+            int flowId = frame.getInt(Frames.SOURCE_HOST);
+            if (hostIndex < 0 && (isBounce || !isRelayOf(directorySupplier.get(), relayIndex, flowId))) {
+                // A host may use a shared relay before its route says so. Only the other relay vouches for such a
+                // source, or for both hosts of a bounce, so the message counts to that relay's own flow.
+                RelayRecord source = directorySupplier.get().findRelay(relayIndex);
+                if (!isBounce && (source == null || !source.isShared())) {
+                    return;
+                }
+                flowId = Frames.getRelayFlowId(relayIndex);
+            }
             forwarder.forwardMessage(channel.eventLoop(), ownIndex, selector, flowId, frame);
         }
 

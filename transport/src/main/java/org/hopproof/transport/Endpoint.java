@@ -54,6 +54,13 @@ public final class Endpoint implements QuestionSender.Factory, SealedAnswerSourc
         loops.get(0).monitor = new HealthMonitor(loops.get(0), peers);
     }
 
+    /** Starts replacing silent relays with other shared ones. */
+    RelayFailover startFailover() {
+        RelayFailover failover = new RelayFailover(loops.get(0), peers, this::refreshLinks);
+        loops.get(0).failover = failover;
+        return failover;
+    }
+
     /** Starts answering. Until then every question is refused as unavailable. */
     public void setHandler(QuestionHandler newHandler) {
         handler = newHandler;

@@ -55,6 +55,9 @@ final class EndpointLoop implements RelayLinks.LinkListener {
     /** At most the first event loop has one. */
     volatile @Nullable HealthMonitor monitor;
 
+    /** The first event loop has one if the host chooses its relays itself. */
+    volatile @Nullable RelayFailover failover;
+
     final Transport transport;
     private final PeerTable peers;
     private final FairQueue deferred;
@@ -156,6 +159,10 @@ final class EndpointLoop implements RelayLinks.LinkListener {
         links.runTick(readMillis());
         lookups.runTick();
         offers.runTick(readMillis());
+        RelayFailover currentFailover = failover;
+        if (currentFailover != null) {
+            currentFailover.runTick(readMillis());
+        }
         HealthMonitor current = monitor;
         if (current != null) {
             current.runTick(readMillis());
@@ -210,15 +217,18 @@ final class EndpointLoop implements RelayLinks.LinkListener {
     @Override
     public void onMessage(ByteBuf frame) {
         scheduleFlush();
-        int source = frame.getInt(Frames.SOURCE_HOST);
         if (frame.getByte(Frames.TYPE) == Frames.BOUNCE) {
             receiveBounce(frame);
-        } else if (workBySource.get(source) < WORK_PER_PASS
-                && !deferred.hasFlow(source)
+            return;
+        }
+        int source = frame.getInt(Frames.SOURCE_HOST);
+        int flowId = peers.getFlowId(frame);
+        if (workBySource.get(flowId) < WORK_PER_PASS
+                && !deferred.hasFlow(flowId)
                 && !isDerivationExcessive(source, frame)) {
-            workBySource.addTo(source, handleMessage(frame));
+            workBySource.addTo(flowId, handleMessage(frame));
         } else {
-            deferred.offerFrame(source, ByteBufUtil.getBytes(frame));
+            deferred.offerFrame(flowId, ByteBufUtil.getBytes(frame));
             scheduleDeferred();
         }
     }

@@ -66,7 +66,8 @@ public final class HostTransport implements AutoCloseable {
                 budget);
         endpoint.setWarmingUp(true);
         endpoint.startMonitor();
-        publisher = new RoutePublisher(transport, identity, mirror, settings, endpoint.peers, budget, signerSource);
+        RelayFailover failover = settings.addresses().isEmpty() ? endpoint.startFailover() : null;
+        publisher = new RoutePublisher(transport, identity, mirror, settings, endpoint.peers, failover, budget, signerSource);
         mirror.addListener(syncListener);
         thread.start();
     }

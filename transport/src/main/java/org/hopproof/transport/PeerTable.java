@@ -1,5 +1,7 @@
 package org.hopproof.transport;
 
+import io.netty.buffer.ByteBuf;
+import org.hopproof.relay.link.Frames;
 import java.util.Arrays;
 import java.util.Iterator;
 import java.util.Map;
@@ -21,6 +23,9 @@ final class PeerTable {
 
     /** By relay index, the round trip to each relay. */
     final Map<Integer, RoundTripEstimator> relayRoundTrips = new ConcurrentHashMap<>();
+
+    /** The relays that the {@link RelayFailover} has chosen in place of those of the host's route, or null. */
+    volatile int @Nullable [] substituteRelays;
 
     private record RelayPair(int localRelay, int remoteRelay) {}
 
@@ -78,6 +83,14 @@ final class PeerTable {
         }
         return Arrays.stream(route.relayIndexes())
                 .anyMatch(index -> getRelayRoundTrip(index).isCurrent());
+    }
+
+    /** Returns the sender to whose share of the work {@code message} counts. A relay cannot use that of other relays' hosts. */
+    int getFlowId(ByteBuf message) {
+        int sourceHost = message.getInt(Frames.SOURCE_HOST);
+        int sourceRelay = message.getInt(Frames.SOURCE_RELAY);
+        HostRoute route = findRoute(getDirectory(), sourceHost);
+        return route != null && route.hasRelay(sourceRelay) ? sourceHost : Frames.getRelayFlowId(sourceRelay);
     }
 
     /** Returns this host's route, or null unless the directory has one with this process's key. */

@@ -1,5 +1,6 @@
 package org.hopproof.transport;
 
+import java.util.concurrent.Semaphore;
 import io.netty.channel.ChannelFuture;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
@@ -67,16 +68,38 @@ final class RelayChooser {
         List<Integer> candidates = new ArrayList<>(shared.keySet());
         Collections.shuffle(candidates);
         if (candidates.size() > HostRoute.MAX_RELAY_COUNT) {
-            Map<Integer, Long> nanos = measureCandidates(shared, candidates, kept, transport);
-            long nearNanos =
-                    NEAR_NANOS + nanos.values().stream().min(Long::compare).orElse(0L);
-            candidates.sort(
-                    Comparator.comparingLong(index -> Math.max(nearNanos, nanos.getOrDefault(index, Long.MAX_VALUE))));
+            sortByDistance(candidates, measureCandidates(shared, candidates, kept, transport));
         }
         return IntStream.concat(IntStream.of(kept), candidates.stream().mapToInt(Integer::intValue))
                 .distinct()
                 .limit(HostRoute.MAX_RELAY_COUNT)
                 .toArray();
+    }
+
+    /** Returns at least the nearest two of those {@code relays} that accept a connection, in order. It blocks while it measures. */
+    static List<Integer> listReachable(Map<Integer, RelayRecord> relays, Transport transport)
+            throws InterruptedException {
+        List<Integer> candidates = new ArrayList<>(relays.keySet());
+        Collections.shuffle(candidates);
+        Map<Integer, Long> nanos = measureCandidates(relays, candidates, new int[0], transport);
+        candidates.retainAll(nanos.keySet());
+        sortByDistance(candidates, nanos);
+        return candidates;
+    }
+
+    private static void sortByDistance(List<Integer> candidates, Map<Integer, Long> nanos) {
+        long nearNanos = NEAR_NANOS + nanos.values().stream().min(Long::compare).orElse(0L);
+        candidates.sort(
+                Comparator.comparingLong(index -> Math.max(nearNanos, nanos.getOrDefault(index, Long.MAX_VALUE))));
+    }
+
+    /** Leaves out the relays that are no longer listed. */
+    static List<Address> listAddresses(Directory directory, int[] relayIndexes) {
+        return IntStream.of(relayIndexes)
+                .mapToObj(directory::findRelay)
+                .filter(Objects::nonNull)
+                .map(RelayRecord::address)
+                .toList();
     }
 
     /**
@@ -126,7 +149,7 @@ final class RelayChooser {
         return addresses;
     }
 
-    /** Returns the time of a TCP handshake with each relay that completed one: the better of two, for a cold JVM's sake. */
+    /** Returns the time of a TCP handshake with each relay that completed one in time: the better of two, for a cold JVM's sake. */
     private static Map<Integer, Long> measureConnects(Map<Integer, Address> addresses, Transport transport)
             throws InterruptedException {
         List<Integer> candidates = List.copyOf(addresses.keySet());
@@ -135,7 +158,7 @@ final class RelayChooser {
             List<Integer> batch = candidates.subList(start, Math.min(candidates.size(), start + CONNECTS_PER_BATCH));
             for (int round = 0; round < 2; round++) {
                 List<ChannelFuture> attempts = new ArrayList<>();
-                long endNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(Timing.REPLY_TIMEOUT_MILLIS);
+                Semaphore completions = new Semaphore(0);
                 for (int index : batch) {
                     long startNanos = System.nanoTime();
                     Address address = Objects.requireNonNull(addresses.get(index));
@@ -145,14 +168,29 @@ final class RelayChooser {
                                 if (attempt.isSuccess()) {
                                     nanos.merge(index, System.nanoTime() - startNanos, Math::min);
                                 }
+                                completions.release();
                             }));
                 }
-                for (ChannelFuture attempt : attempts) {
-                    attempt.await(Math.max(0, endNanos - System.nanoTime()), TimeUnit.NANOSECONDS);
-                    attempt.channel().close();
+                long sentNanos = System.nanoTime();
+                int remainingCount = batch.size();
+                while (remainingCount > 0
+                        && completions.tryAcquire(
+                                sentNanos + getWaitNanos(nanos) - System.nanoTime(), TimeUnit.NANOSECONDS)) {
+                    remainingCount--;
                 }
+                attempts.forEach(attempt -> attempt.channel().close());
             }
         }
         return Map.copyOf(nanos);
+    }
+
+    /** Returns the time after which a handshake can no longer rank among the nearest, so that a silent relay costs no timeout. */
+    private static long getWaitNanos(Map<Integer, Long> nanos) {
+        return nanos.values().stream()
+                .sorted()
+                .skip(HostRoute.MAX_RELAY_COUNT - 1)
+                .findFirst()
+                .map(secondNanos -> secondNanos + NEAR_NANOS)
+                .orElse(TimeUnit.MILLISECONDS.toNanos(Timing.REPLY_TIMEOUT_MILLIS));
     }
 }

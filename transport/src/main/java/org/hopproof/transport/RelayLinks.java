@@ -1,5 +1,6 @@
 package org.hopproof.transport;
 
+import java.util.Objects;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
@@ -69,7 +70,7 @@ final class RelayLinks {
     private final IntSet comparedRelays = new IntOpenHashSet(0);
     private int[] relayIndexes = new int[0];
     private final @Nullable RelayLink[] links = new RelayLink[HostRoute.MAX_RELAY_COUNT];
-    private final boolean[] isConnecting = new boolean[HostRoute.MAX_RELAY_COUNT];
+    private final IntSet connectingRelays = new IntOpenHashSet(0);
     private final ConnectBackoff[] backoffs = new ConnectBackoff[HostRoute.MAX_RELAY_COUNT];
     private volatile List<TransportStatus.RelayStatus> statuses = List.of();
     private boolean isDraining;
@@ -166,6 +167,12 @@ final class RelayLinks {
     int getBatchingMillis() {
         RelayLink link = links[0] != null && !isSlow(0) ? links[0] : links[1];
         return link != null && link.getRoundTripMillis() > 0 ? BATCHING_MILLIS : 0;
+    }
+
+    /** Returns whether {@code relayIndex} has sent anything between the last two ticks. */
+    boolean wasHeard(int relayIndex) {
+        RelayLink link = findLinkTo(relayIndex);
+        return link != null && link.silentTickCount == 0;
     }
 
     boolean hasSharedRelay() {
@@ -285,7 +292,9 @@ final class RelayLinks {
     void runTick(int nowMillis) {
         Directory directory = context.peers.getDirectory();
         HostRoute route = isClosed ? null : context.peers.findOwnRoute(directory);
-        int[] expected = route == null ? new int[0] : route.relayIndexes();
+        int[] expected = route == null
+                ? new int[0]
+                : Objects.requireNonNullElse(context.peers.substituteRelays, route.relayIndexes());
         if (!Arrays.equals(expected, relayIndexes)) {
             adoptRelays(expected);
         }
@@ -298,7 +307,7 @@ final class RelayLinks {
             }
             long nowNanos = eventLoop.ticker().nanoTime();
             if (links[position] == null
-                    && !isConnecting[position]
+                    && !connectingRelays.contains(relayIndexes[position])
                     && !isDraining
                     && backoffs[position].isDue(nowNanos)) {
                 backoffs[position].recordAttempt(nowNanos, directory.getHostCount() / directory.getRelayCount());
@@ -356,7 +365,7 @@ final class RelayLinks {
 
     private void openLink(int position, RelayRecord relay) {
         int relayIndex = relayIndexes[position];
-        isConnecting[position] = true;
+        connectingRelays.add(relayIndex);
         context.transport
                 .connect(eventLoop, relay.address(), channel -> {
                     RelayLink link = new RelayLink(channel, relayIndex, relay);
@@ -365,7 +374,7 @@ final class RelayLinks {
                         link.close();
                     }
                 })
-                .addListener(attempt -> isConnecting[position] = false);
+                .addListener(attempt -> connectingRelays.remove(relayIndex));
     }
 
     final class RelayLink extends Link implements LookupLink {

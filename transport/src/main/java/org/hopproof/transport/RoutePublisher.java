@@ -1,5 +1,6 @@
 package org.hopproof.transport;
 
+import java.util.Objects;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
@@ -46,10 +47,12 @@ final class RoutePublisher implements AutoCloseable {
     private final LogMirror mirror;
     private final RelaySettings settings;
     private final PeerTable peers;
+    private final @Nullable RelayFailover failover;
     private final QueueBudget budget;
     private final Function<Directory, Optional<Signer>> signerSource;
     private volatile @Nullable Relay ownRelay;
     private @Nullable Directory settledDirectory;
+    private int @Nullable [] settledRelays;
     private boolean isKeyPublished;
     private long nextAttemptNanos = System.nanoTime();
     private String lastFailure = "";
@@ -60,6 +63,7 @@ final class RoutePublisher implements AutoCloseable {
             LogMirror mirror,
             RelaySettings settings,
             PeerTable peers,
+            @Nullable RelayFailover failover,
             QueueBudget budget,
             Function<Directory, Optional<Signer>> signerSource) {
         this.transport = transport;
@@ -67,6 +71,7 @@ final class RoutePublisher implements AutoCloseable {
         this.mirror = mirror;
         this.settings = settings;
         this.peers = peers;
+        this.failover = failover;
         this.budget = budget;
         this.signerSource = signerSource;
         fingerprint = identity.getFingerprint();
@@ -74,8 +79,9 @@ final class RoutePublisher implements AutoCloseable {
 
     /** Returns true if it changed the directory. It blocks while the log works. */
     boolean runStep(Directory directory) throws InterruptedException {
+        int[] confirmedRelays = failover == null ? null : failover.getConfirmedRelays();
         if (replacement.isDone()
-                || (settledDirectory != null && directory.sharesHosts(settledDirectory))
+                || (settledDirectory != null && directory.sharesHosts(settledDirectory) && Arrays.equals(confirmedRelays, settledRelays))
                 || nextAttemptNanos - System.nanoTime() > 0) {
             return false;
         }
@@ -89,12 +95,13 @@ final class RoutePublisher implements AutoCloseable {
         }
         Optional<Signer> signer = signerSource.apply(directory);
         try {
-            Command command = signer.isEmpty() ? null : findNextCommand(directory, signer.get());
+            Command command = signer.isEmpty() ? null : findNextCommand(directory, signer.get(), confirmedRelays);
             if (command != null) {
                 mirror.getClient().appendAll(List.of(command)).get();
                 isKeyPublished |= peers.findOwnRoute(mirror.syncNow().get().directory()) != null;
             } else if (signer.isPresent()) {
                 settledDirectory = directory;
+                settledRelays = confirmedRelays;
                 isKeyPublished = true;
             }
             lastFailure = "";
@@ -112,7 +119,7 @@ final class RoutePublisher implements AutoCloseable {
     }
 
     /** Returns null when the directory is as it should be. */
-    private @Nullable Command findNextCommand(Directory directory, Signer signer)
+    private @Nullable Command findNextCommand(Directory directory, Signer signer, int @Nullable [] confirmedRelays)
             throws IOException, InterruptedException {
         Map<Integer, RelayRecord> shared = RelayChooser.listShared(directory);
         int ownIndex = directory.findRelayIndex(fingerprint);
@@ -131,17 +138,15 @@ final class RoutePublisher implements AutoCloseable {
             if (shared.containsKey(ownIndex)) {
                 openOwnRelay();
             }
-            relayIndexes = chooseShared(shared, published);
+            int[] publishedRelays = published == null ? new int[0] : published.relayIndexes();
+            relayIndexes = chooseShared(shared, Objects.requireNonNullElse(confirmedRelays, publishedRelays));
         }
         HostRoute expected = new HostRoute(peers.getOwnKeys().getPublicKey(), relayIndexes);
         if (!expected.equals(published)) {
             LOGGER.atLevel(usesOwnRelay ? Level.DEBUG : Level.INFO)
                     .log(
                             "using the relays {}",
-                            Arrays.stream(relayIndexes)
-                                    .mapToObj(directory::findRelay)
-                                    .map(relay -> relay == null ? "" : relay.address())
-                                    .toList());
+RelayChooser.listAddresses(directory, relayIndexes));
             return Commands.setHostRoute(directory, signer.asn(), signer.keys(), fingerprint, expected);
         }
         if (!usesOwnRelay && listed != null && !listed.isShared()) {
@@ -153,11 +158,11 @@ final class RoutePublisher implements AutoCloseable {
         return null;
     }
 
-    private int[] chooseShared(Map<Integer, RelayRecord> shared, @Nullable HostRoute published)
+    private int[] chooseShared(Map<Integer, RelayRecord> shared, int[] currentRelays)
             throws IOException, InterruptedException {
         if (settings.addresses().isEmpty()) {
             return RelayChooser.chooseNearest(
-                    shared, published == null ? new int[0] : published.relayIndexes(), transport);
+                    shared, currentRelays, transport);
         }
         int[] configured = RelayChooser.findConfigured(shared, settings.addresses());
         if (configured.length == 0) {

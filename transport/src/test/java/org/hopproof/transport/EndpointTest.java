@@ -89,6 +89,16 @@ class EndpointTest {
     }
 
     @Test
+    void hostAsksThroughARelayThatItsRouteDoesNotNameYet() {
+        TestHost moved = fixture.startHost(THIRD, 0);
+        fixture.network.relays.get(0).close();
+
+        moved.endpoint.peers.substituteRelays = new int[] {1};
+
+        moved.warmUp(PROVER);
+    }
+
+    @Test
     void stoppedHostFailsItsQuestionsAndIsUsedAgainAfterItsRestart() {
         prover.close();
         Polling.waitUntil(() -> querier.fetchOutcome(PROVER, 1).reason() == Reason.UNREACHABLE);

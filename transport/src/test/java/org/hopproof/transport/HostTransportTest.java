@@ -1,5 +1,8 @@
 package org.hopproof.transport;
 
+import java.util.ArrayList;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayDeque;
@@ -108,6 +111,32 @@ class HostTransportTest {
         Polling.waitUntil(() -> listConnectedRelays(host).size() == 2
                 && !listConnectedRelays(host).contains(before.get(0)));
         assertThat(listConnectedRelays(host)).contains(before.get(1));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void hostLeavesTwoStoppedRelaysAndPublishesTheOthers(boolean restarts) throws Exception {
+        List<Address> remaining = new ArrayList<>(List.of(addRelay(), addRelay(), addRelay(), addRelay()));
+        Member member = admitMember(1);
+        HostTransport original = startHost(member);
+        Polling.waitUntil(() -> listConnectedRelays(original).size() == 2);
+        if (restarts) {
+            original.close();
+        }
+
+        for (int relayIndex : network.log.getDirectory().findHostRoute(0).relayIndexes()) {
+            remaining.remove(network.relays.get(relayIndex).getAddress());
+            network.relays.get(relayIndex).close();
+        }
+
+        HostTransport host = restarts ? startHost(member) : original;
+        Polling.waitUntil(() -> listConnectedRelays(host).containsAll(remaining));
+        Polling.waitUntil(() -> {
+            Directory directory = network.log.getDirectory();
+            return RelayChooser.listAddresses(
+                            directory, directory.findHostRoute(0).relayIndexes())
+                    .containsAll(remaining);
+        });
     }
 
     @Test

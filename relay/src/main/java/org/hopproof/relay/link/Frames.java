@@ -75,6 +75,11 @@ public final class Frames {
         }
     }
 
+    /** Returns the flow of the messages for whose source only the relay at {@code relayIndex} vouches. No host has it. */
+    public static int getRelayFlowId(int relayIndex) {
+        return Integer.MIN_VALUE + relayIndex;
+    }
+
     public static boolean isMessage(int type) {
         return type >= QUESTIONS && type <= BOUNCE;
     }

@@ -1,0 +1,103 @@
+package org.hopproof.transport;
+
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.hopproof.log.directory.Directory;
+import org.hopproof.log.directory.HostRoute;
+import org.hopproof.log.directory.RelayRecord;
+import org.hopproof.relay.link.Timing;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Runs a {@link RelaySelector} on the links of the first event loop, to which it is confined. The links follow its choice
+ * at once, because a relay serves any host, and the log may be unreachable too. The {@link RoutePublisher} follows later.
+ */
+final class RelayFailover {
+    private static final Logger LOGGER = LoggerFactory.getLogger(RelayFailover.class);
+
+    private final EndpointLoop loop;
+    private final PeerTable peers;
+    private final Runnable linkRefresher;
+    private @Nullable RelaySelector selector;
+    private int[] publishedRelays = new int[0];
+    private volatile int @Nullable [] confirmedRelays;
+    private int lastTickMillis;
+
+    RelayFailover(EndpointLoop loop, PeerTable peers, Runnable linkRefresher) {
+        this.loop = loop;
+        this.peers = peers;
+        this.linkRefresher = linkRefresher;
+    }
+
+    /** Returns the relays that the host's route should name, or null if the host uses no shared relay. Thread-safe. */
+    int @Nullable [] getConfirmedRelays() {
+        return confirmedRelays;
+    }
+
+    void runTick(int nowMillis) {
+        // A pause of this host is no silence of its relays.
+        int elapsedMillis = Math.max(0, Math.min(nowMillis - lastTickMillis, Timing.TICK_MILLIS));
+        lastTickMillis = nowMillis;
+        Directory directory = peers.getDirectory();
+        followRoute(directory);
+        RelaySelector current = selector;
+        if (current == null) {
+            return;
+        }
+        current.advanceTime(elapsedMillis, loop.links::wasHeard);
+        confirmedRelays = current.getConfirmedRelays();
+        List<Integer> candidates =
+                current.startSearch(() -> RelayChooser.listShared(directory).keySet());
+        if (!candidates.isEmpty()) {
+            Map<Integer, RelayRecord> records = new HashMap<>(RelayChooser.listShared(directory));
+            records.keySet().retainAll(candidates);
+            loop.transport.executeInBackground(() -> runSearch(current, records));
+        }
+    }
+
+    /** Starts over from a route that the publisher has changed by itself, as after the removal of a relay. */
+    private void followRoute(Directory directory) {
+        HostRoute route = peers.findOwnRoute(directory);
+        int[] relays = route == null ? new int[0] : route.relayIndexes();
+        if (Arrays.equals(relays, publishedRelays)) {
+            return;
+        }
+        publishedRelays = relays;
+        if (!Arrays.equals(relays, confirmedRelays)) {
+            RelayRecord first = relays.length == 0 ? null : directory.findRelay(relays[0]);
+            selector = first != null && first.isShared() ? new RelaySelector(relays) : null;
+            confirmedRelays = null;
+            peers.substituteRelays = null;
+        }
+    }
+
+    private void runSearch(RelaySelector searching, Map<Integer, RelayRecord> records) {
+        List<Integer> nearest = List.of();
+        try {
+            nearest = RelayChooser.listReachable(records, loop.transport);
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+        } finally {
+            List<Integer> result = nearest;
+            loop.execute(() -> endSearch(searching, result));
+        }
+    }
+
+    private void endSearch(RelaySelector searching, List<Integer> nearest) {
+        int[] previous = searching.getRelays();
+        searching.endSearch(nearest);
+        if (searching.equals(selector) && !Arrays.equals(previous, searching.getRelays())) {
+            Directory directory = peers.getDirectory();
+            LOGGER.warn(
+                    "changing from the relays {} to {}",
+                    RelayChooser.listAddresses(directory, previous),
+                    RelayChooser.listAddresses(directory, searching.getRelays()));
+            peers.substituteRelays = searching.getRelays();
+            linkRefresher.run();
+        }
+    }
+}
