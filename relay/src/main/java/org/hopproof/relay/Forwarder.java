@@ -1,5 +1,6 @@
 package org.hopproof.relay;
 
+import java.util.function.Consumer;
 import io.netty.buffer.ByteBuf;
 import io.netty.util.concurrent.EventExecutor;
 import java.util.Arrays;
@@ -35,6 +36,14 @@ final class Forwarder {
 
     synchronized int countHostLinks() {
         return hostLinkCount;
+    }
+
+    /** Passes {@code action} each host's first link. */
+    void forEachHost(Consumer<Link> action) {
+        hostLinks.values().stream()
+                .map(links -> links[0])
+                .filter(Objects::nonNull)
+                .forEach(action);
     }
 
     private static int countLinks(@Nullable Link[] links) {

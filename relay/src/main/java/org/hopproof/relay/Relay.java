@@ -1,5 +1,8 @@
 package org.hopproof.relay;
 
+import java.util.Arrays;
+import io.netty.channel.EventLoop;
+import org.hopproof.relay.link.RelayReport;
 import org.hopproof.relay.bandwidth.SharedWindow;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
@@ -60,6 +63,7 @@ public final class Relay implements AutoCloseable {
     private final DatagramCounters datagramCounters = new DatagramCounters();
     private final DatagramRoute.Context datagramContext;
     private final Forwarder forwarder = new Forwarder(relayIndex -> connectIfNeeded(relayIndex, 1));
+    private final HostReporter reporter = new HostReporter(forwarder);
     private final ChannelGroup channels = new DefaultChannelGroup(GlobalEventExecutor.INSTANCE, true);
     private final ObjectLinkedOpenHashSet<Link> handshakes = new ObjectLinkedOpenHashSet<>();
     private final AtomicInteger connectionCounter = new AtomicInteger();
@@ -139,10 +143,10 @@ public final class Relay implements AutoCloseable {
         }
         bundles.start();
         channels.add(serverChannel);
-        connectTicks = transport
-                .getNextEventLoop()
+        EventLoop tickLoop = transport.getNextEventLoop();
+        connectTicks = tickLoop
                 .scheduleWithFixedDelay(
-                        TaskGuard.guardTask(this::runTick), 0, Timing.TICK_MILLIS, TimeUnit.MILLISECONDS);
+                        TaskGuard.guardTask(() -> runTick(tickLoop)), 0, Timing.TICK_MILLIS, TimeUnit.MILLISECONDS);
     }
 
     /** A host that connected earlier would miss the bundles that are on disk. */
@@ -204,10 +208,15 @@ public final class Relay implements AutoCloseable {
     }
 
     /** The more sockets an event loop has, the smaller its packets would be, so the longer it lets batches form. */
-    private void runTick() {
+    private void runTick(EventLoop currentLoop) {
         long socketCount = channels.size() / transport.getEventLoops().size();
         transport.setPollNanosPerEvent(Math.min(MAX_POLL_NANOS_PER_EVENT, POLL_NANOS_PER_SOCKET * socketCount));
         connectPeerRelays();
+        Directory directory = directorySupplier.get();
+        int ownIndex = directory.findRelayIndex(ownKey);
+        int[] roundTrips = new int[directory.getRelayCount()];
+        Arrays.setAll(roundTrips, index -> index == ownIndex ? 0 : bundleLinks.getRoundTripMillis(index));
+        reporter.updateReport(currentLoop, new RelayReport(roundTrips, bundles.lacksMemory()));
     }
 
     private void acceptConnection(Channel channel, SslContext tls) {
@@ -331,6 +340,9 @@ public final class Relay implements AutoCloseable {
                 requests = new RequestQueue(budget, responder);
                 sendPing();
                 forwarder.addHostLink(hostIndex, slot, slotCount, this);
+                if (slot == 0) {
+                    reporter.sendReport(channel.eventLoop(), this);
+                }
             } else {
                 int provenIndex = directory.findRelayIndex(peerKey);
                 if (relayIndex >= 0 && provenIndex != relayIndex) {

@@ -49,7 +49,7 @@ public final class Endpoint implements QuestionSender.Factory, SealedAnswerSourc
         return peers.getOwnKeys().getPublicKey();
     }
 
-    /** Starts measuring the round trips to the relays, which otherwise count as 0, and probing hosts that have failed. */
+    /** Starts estimating the round trips to the relays, which otherwise count as 0, and probing hosts that have failed. */
     public void startMonitor() {
         loops.get(0).monitor = new HealthMonitor(loops.get(0), peers);
     }
@@ -59,6 +59,14 @@ public final class Endpoint implements QuestionSender.Factory, SealedAnswerSourc
         RelayFailover failover = new RelayFailover(loops.get(0), peers, this::refreshLinks);
         loops.get(0).failover = failover;
         return failover;
+    }
+
+    /**
+     * Sets this host's clock for expiries to {@code wallMillis}, before any message. Hosts whose wall clocks agree then
+     * accept each other's first questions. Between others, the first costs one more round trip.
+     */
+    public void alignClock(long wallMillis) {
+        peers.clockOffsetMillis = (int) wallMillis - loops.get(0).readMillis();
     }
 
     /** Starts answering. Until then every question is refused as unavailable. */
@@ -112,7 +120,8 @@ public final class Endpoint implements QuestionSender.Factory, SealedAnswerSourc
                                 .allMatch(loop -> loop.links.getStatuses().stream()
                                         .anyMatch(status -> status.isConnected()
                                                 && status.address().equals(first.address()))),
-                        first.roundTripMillis()))
+                        first.roundTripMillis(),
+ first.lacksMemory()))
                 .toList();
     }
 
@@ -121,7 +130,7 @@ public final class Endpoint implements QuestionSender.Factory, SealedAnswerSourc
         return loops.get(0).links.getStatuses().stream().anyMatch(RelayStatus::isConnected);
     }
 
-    /** Returns whether all links are open, and every relay and a sample of the hosts have replied through them. */
+    /** Returns whether all links are open, their relays have reported, and a sample of the hosts has replied. */
     boolean isSettled() {
         List<RelayStatus> relays = getRelayStatuses();
         HealthMonitor monitor = loops.get(0).monitor;
@@ -129,12 +138,6 @@ public final class Endpoint implements QuestionSender.Factory, SealedAnswerSourc
                 && relays.stream().allMatch(RelayStatus::isConnected)
                 && monitor != null
                 && monitor.isSettled();
-    }
-
-    /** See {@link HealthMonitor#isKeyKnown}. */
-    boolean isKeyKnown() {
-        HealthMonitor monitor = loops.get(0).monitor;
-        return monitor != null && monitor.isKeyKnown();
     }
 
     public long getRejectedMessageCount() {

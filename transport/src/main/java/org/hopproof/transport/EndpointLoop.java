@@ -38,7 +38,6 @@ final class EndpointLoop implements RelayLinks.LinkListener {
     static final int WORK_PER_PASS = 1024;
 
     private static final int WORK_PER_MESSAGE = 2;
-    private static final int WORK_PER_DERIVATION = 128;
     private static final int BYTES_PER_WORK = 4096;
 
     final EventLoop eventLoop;
@@ -61,6 +60,7 @@ final class EndpointLoop implements RelayLinks.LinkListener {
     final Transport transport;
     private final PeerTable peers;
     private final FairQueue deferred;
+    private final SessionAcceptor acceptor;
     private final LongAdder rejectedCount;
     private final Int2IntOpenHashMap workBySource = new Int2IntOpenHashMap(4);
     private final Runnable flushTask = this::endPass;
@@ -72,7 +72,6 @@ final class EndpointLoop implements RelayLinks.LinkListener {
     private boolean isFlushScheduled;
     private boolean isDeferredScheduled;
     private int passMillis;
-    private int derivationWork;
 
     /** Limits the log to one failed message in each tick. */
     private boolean isFailureLogged;
@@ -91,6 +90,7 @@ final class EndpointLoop implements RelayLinks.LinkListener {
         peers = context.peers();
         buffers = LoopBuffers.of(eventLoop);
         deferred = new FairQueue(context.budget());
+        acceptor = new SessionAcceptor(this, peers, context.budget());
         sender = new RelayedSender(this, peers);
         receiver = new QuestionReceiver(this, peers, handlerSupplier, warmUpState);
         lookups = new RelayedLookups(
@@ -108,6 +108,11 @@ final class EndpointLoop implements RelayLinks.LinkListener {
     /** Returns the time of the event loop's ticker in milliseconds. It wraps, so only differences have a meaning. */
     int readMillis() {
         return (int) (eventLoop.ticker().nanoTime() / 1_000_000);
+    }
+
+    /** Returns the time on the clock that {@link PeerClock} describes. */
+    int readExpiryClock() {
+        return readMillis() + peers.clockOffsetMillis;
     }
 
     /** Returns the time of the first {@link #scheduleFlush} in this pass. */
@@ -173,12 +178,12 @@ final class EndpointLoop implements RelayLinks.LinkListener {
         ticks.cancel(false);
         links.close();
         deferred.clear();
+        acceptor.clear();
     }
 
     private void endPass() {
         isFlushScheduled = false;
         workBySource.clear();
-        derivationWork = 0;
         receiver.flushReplies();
         sender.endBatch();
         sender.flushQuestions();
@@ -221,11 +226,9 @@ final class EndpointLoop implements RelayLinks.LinkListener {
             receiveBounce(frame);
             return;
         }
-        int source = frame.getInt(Frames.SOURCE_HOST);
         int flowId = peers.getFlowId(frame);
         if (workBySource.get(flowId) < WORK_PER_PASS
-                && !deferred.hasFlow(flowId)
-                && !isDerivationExcessive(source, frame)) {
+                && !deferred.hasFlow(flowId)) {
             workBySource.addTo(flowId, handleMessage(frame));
         } else {
             deferred.offerFrame(flowId, ByteBufUtil.getBytes(frame));
@@ -233,13 +236,20 @@ final class EndpointLoop implements RelayLinks.LinkListener {
         }
     }
 
-    /** The first messages of all sources share one allowance, so that thousands of them do not stall the loop. */
-    private boolean isDerivationExcessive(int source, ByteBuf frame) {
-        if (derivationWork < WORK_PER_PASS || frame.getByte(Frames.TYPE) != Frames.QUESTIONS) {
-            return false;
-        }
-        Peer peer = peers.findPeer(source);
-        return peer != null && peer.findInbound() == null;
+    /** Returns the source of {@code message} if that holds questions under the current keys and needs a key agreement. */
+    @Nullable
+    Peer findPeerWithoutSession(ByteBuf message) {
+        Peer peer = findSource(message);
+        return peer != null && message.getByte(Frames.TYPE) == Frames.QUESTIONS && peer.findInbound() == null
+                ? peer
+                : null;
+    }
+
+    /** Returns null for a message that is truncated, or under other keys than the directory shows. */
+    private @Nullable Peer findSource(ByteBuf message) {
+        Peer peer = MessageCodec.isComplete(message) ? peers.findPeer(message.getInt(Frames.SOURCE_HOST)) : null;
+        boolean isQuestions = message.getByte(Frames.TYPE) == Frames.QUESTIONS;
+        return peer != null && (!isQuestions || MessageCodec.getKeyHint(message) == peer.keyHint) ? peer : null;
     }
 
     /** A scheduled task, unlike a plain one, lets the loop read its sockets first. */
@@ -269,33 +279,45 @@ final class EndpointLoop implements RelayLinks.LinkListener {
     /** Returns the work that the message took. */
     private int handleMessage(ByteBuf frame) {
         int work = WORK_PER_MESSAGE + frame.readableBytes() / BYTES_PER_WORK;
-        Peer peer = peers.findPeer(frame.getInt(Frames.SOURCE_HOST));
+        Peer peer = findSource(frame);
         boolean isQuestions = frame.getByte(Frames.TYPE) == Frames.QUESTIONS;
-        MessageCodec codec = buffers.codec;
-        int length = MessageCodec.REJECTED;
-        if (peer != null && MessageCodec.isComplete(frame)) {
-            Session outbound = peer.findOutbound();
-            if (isQuestions && MessageCodec.getKeyHint(frame) == peer.keyHint) {
-                if (peer.findInbound() == null) {
-                    work += WORK_PER_DERIVATION;
-                    derivationWork += WORK_PER_DERIVATION;
-                }
-                length = peer.openQuestions(codec, frame);
-            } else if (!isQuestions && outbound != null) {
-                length = codec.openReplies(outbound, slot, frame);
-            }
-        }
-        if (peer == null || length == MessageCodec.REJECTED) {
+        Session session = peer == null ? null : isQuestions ? peer.findInbound() : peer.findOutbound();
+        if (peer != null && session != null) {
+            MessageCodec codec = buffers.codec;
+            int length = isQuestions ? codec.openQuestions(session, frame) : codec.openReplies(session, slot, frame);
+            return work + handleContent(peer, frame, length);
+        } else if (peer != null && isQuestions) {
+            acceptor.addMessage(frame);
+        } else {
             rejectedCount.increment();
-            return work;
         }
+        return work;
+    }
+
+    /** Follows the derivation of the {@code candidate} that {@code message} claims. */
+    void handleFirstMessage(Peer peer, @Nullable Session candidate, ByteBuf message) {
+        if (peer.equals(findSource(message))) {
+            int length = peer.openFirstQuestions(buffers.codec, candidate, message);
+            workBySource.addTo(peers.getFlowId(message), handleContent(peer, message, length));
+        } else {
+            rejectedCount.increment();
+        }
+    }
+
+    /** Handles the {@code length} bytes that the codec has opened, and returns the work that they took. */
+    private int handleContent(Peer peer, ByteBuf frame, int length) {
+        if (length == MessageCodec.REJECTED) {
+            rejectedCount.increment();
+            return 0;
+        }
+        int work;
         int nowMillis = readMillis();
         recordReceipt(frame, nowMillis);
         try {
-            if (!isQuestions) {
-                return work + sender.receiveReplies(peer, frame, length, nowMillis);
+            if (frame.getByte(Frames.TYPE) != Frames.QUESTIONS) {
+                return sender.receiveReplies(peer, frame, length, nowMillis);
             }
-            work += receiver.receiveQuestions(peer, frame, length);
+            work = receiver.receiveQuestions(peer, frame, length);
         } catch (RuntimeException e) {
             // The link carries the messages of all hosts, so the content of one must not close it.
             rejectedCount.increment();

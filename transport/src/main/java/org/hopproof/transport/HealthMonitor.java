@@ -12,50 +12,40 @@ import org.hopproof.transport.Peer.Health;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Measures the round trip to each relay, which is all that a first question to a host needs. It also probes hosts, at a
- * rate that does not grow with the federation: a sample at the start, to learn that others know this host's new key;
- * those that have failed, until they reply; one more in each round, so that the status shows a dead host without
- * any traffic; and those that it has no session with, so that a reset needs no key agreement. Confined to the endpoint's first event loop.
+ * Probes hosts, of which only a fixed number without cause: the next {@link #SAMPLE_SIZE} in the directory. At the start their
+ * replies show that others know this host's new key, and later the status shows a dead one without any traffic. Further
+ * hosts are probed only from a failure until they reply. Confined to the endpoint's first event loop.
  */
 final class HealthMonitor {
-    /** The size of the first sample, and the most hosts that are probed in a round. */
+    /** The size of the sample, and the most hosts that are probed in a round. */
     static final int SAMPLE_SIZE = 16;
 
     /** A round takes one tick for each so many hosts, which bounds the probes that all hosts send to a dead one. */
     private static final int HOSTS_PER_TICK = 1_000;
 
-    /** The hosts that each tick checks for a session. 40,000 take 250 s, in which key agreements use about a tenth of a core. */
-    static final int CONTACTS_PER_TICK = 32;
-
     private record Probe(Peer peer, int sentMillis) {}
 
     private final EndpointLoop loop;
     private final PeerTable peers;
+    private final RelayDistances distances;
     private final Queue<Probe> probes = new ArrayDeque<>();
 
-    /** Null before the first link has opened. */
+    /** The hosts of the sample that have not replied yet. Null before the first link has opened. */
     private @Nullable List<Peer> sample;
 
-    private int hostCursor;
-    private int contactCursor;
     private int roundCount;
     private int remainingTickCount;
     private volatile boolean isSettled;
-    private volatile boolean isKeyKnown;
 
     HealthMonitor(EndpointLoop loop, PeerTable peers) {
         this.loop = loop;
         this.peers = peers;
+        distances = new RelayDistances(loop.links, peers);
     }
 
-    /** Returns whether every relay and every host of the sample had replied at the last tick. Thread-safe. */
+    /** Returns whether the host's relays had reported and every host of the sample had replied at the last tick. Thread-safe. */
     boolean isSettled() {
         return isSettled;
-    }
-
-    /** Returns whether half of the sample has replied. Until then, most hosts would reject this host's new key. Thread-safe. */
-    boolean isKeyKnown() {
-        return isKeyKnown;
     }
 
     void runTick(int nowMillis) {
@@ -64,9 +54,7 @@ final class HealthMonitor {
             return;
         }
         if (sample == null) {
-            hostCursor = peers.findOwnIndex(directory);
-            contactCursor = hostCursor;
-            sample = takeNextPeers(directory, SAMPLE_SIZE);
+            sample = listSample(directory);
             sample.forEach(Peer::requestProbe);
         }
         int sweptRelay = -1;
@@ -74,33 +62,21 @@ final class HealthMonitor {
             remainingTickCount = 1 + directory.getHostCount() / HOSTS_PER_TICK;
             sweptRelay = Math.floorMod(roundCount++, Math.max(SAMPLE_SIZE, directory.getRelayCount()));
             probeHosts(directory, nowMillis);
-            takeNextPeers(directory, 1).forEach(Peer::requestProbe);
-        }
-        sample.removeIf(peer -> peer.hasReplied() || !isCurrent(directory, peer));
-        isKeyKnown = sample.size() <= SAMPLE_SIZE / 2;
-        isSettled = probeRelays(directory, sweptRelay, nowMillis) && sample.isEmpty();
-        if (isKeyKnown) {
-            contactHosts(directory);
-        }
-    }
-
-    /** A probe that is lost is repeated when the cursor returns, and so is one for a host that has restarted. */
-    private void contactHosts(Directory directory) {
-        int hostCount = directory.getHostCount();
-        for (int count = 0; count < Math.min(CONTACTS_PER_TICK, hostCount); count++) {
-            contactCursor = Math.floorMod(contactCursor + 1, hostCount);
-            Peer peer = directory.getHostedCount(contactCursor) > 0 ? peers.findPeer(contactCursor) : null;
-            if (peer != null && !peer.hasReplied() && !peer.isProbed.get()) {
-                loop.sender.probePeer(peer);
+            List<Peer> watched = listSample(directory);
+            if (!watched.isEmpty()) {
+                watched.get(Math.floorMod(roundCount, watched.size())).requestProbe();
             }
         }
+        sample.removeIf(peer -> peer.hasReplied() || !isCurrent(directory, peer));
+        isSettled = distances.runTick(directory, sweptRelay, nowMillis) && sample.isEmpty();
     }
 
-    private List<Peer> takeNextPeers(Directory directory, int count) {
+    private List<Peer> listSample(Directory directory) {
         List<Peer> taken = new ArrayList<>();
         int hostCount = directory.getHostCount();
-        for (int step = 0; step < hostCount && taken.size() < count; step++) {
-            int hostIndex = Math.floorMod(hostCursor++, hostCount);
+        int ownIndex = peers.findOwnIndex(directory);
+        for (int step = 0; step < hostCount && taken.size() < SAMPLE_SIZE; step++) {
+            int hostIndex = Math.floorMod(ownIndex + step, hostCount);
             Peer peer = directory.getHostedCount(hostIndex) > 0 ? peers.findPeer(hostIndex) : null;
             if (peer != null) {
                 taken.add(peer);
@@ -145,22 +121,5 @@ final class HealthMonitor {
     private void sendProbe(Peer peer, int nowMillis) {
         loop.sender.probePeer(peer);
         probes.add(new Probe(peer, nowMillis));
-    }
-
-    /** Returns whether each relay that this host's relays link with has replied. */
-    private boolean probeRelays(Directory directory, int sweptRelay, int nowMillis) {
-        boolean isShared = loop.links.hasSharedRelay();
-        boolean isComplete = true;
-        for (int relayIndex = 0; relayIndex < directory.getRelayCount(); relayIndex++) {
-            RelayRecord relay = directory.findRelay(relayIndex);
-            if (relay != null && relay.isShared() == isShared) {
-                RoundTripEstimator roundTrip = peers.getRelayRoundTrip(relayIndex);
-                isComplete &= roundTrip.isCurrent();
-                if (relayIndex == sweptRelay || roundTrip.isSampleDue() || !roundTrip.isCurrent()) {
-                    loop.links.probeRelay(relayIndex, nowMillis);
-                }
-            }
-        }
-        return isComplete;
     }
 }

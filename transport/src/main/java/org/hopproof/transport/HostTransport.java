@@ -29,9 +29,6 @@ public final class HostTransport implements AutoCloseable {
 
     private static final Logger LOGGER = LoggerFactory.getLogger(HostTransport.class);
 
-    /** Bounds the time for which key agreements delay the publication of the route. */
-    private static final int SESSIONS_PER_STEP = 128;
-
     private final LogMirror mirror;
     private final Endpoint endpoint;
     private final RoutePublisher publisher;
@@ -44,9 +41,6 @@ public final class HostTransport implements AutoCloseable {
         final CompletableFuture<Void> future = new CompletableFuture<>();
         long startNanos = System.nanoTime();
         boolean wasConnected;
-
-        /** The index of the next host whose session is to be derived. */
-        int hostCursor;
     }
 
     /** {@code signerSource} returns a network that the directory binds to this host, and is called on another thread. */
@@ -64,6 +58,7 @@ public final class HostTransport implements AutoCloseable {
                 identity,
                 () -> mirror.getView().directory(),
                 budget);
+        endpoint.alignClock(System.currentTimeMillis());
         endpoint.setWarmingUp(true);
         endpoint.startMonitor();
         RelayFailover failover = settings.addresses().isEmpty() ? endpoint.startFailover() : null;
@@ -76,7 +71,7 @@ public final class HostTransport implements AutoCloseable {
         return endpoint;
     }
 
-    /** Completes once this host has its relays and reaches a sample of the hosts, or has tried for some seconds, and has then derived a session with every host that has a route, unless most of the sample is silent. */
+    /** Completes once this host has its relays and reaches a sample of the hosts, or has tried for some seconds. */
     public CompletableFuture<Void> whenSettled() {
         Waiter waiter = new Waiter();
         waiters.add(waiter);
@@ -87,11 +82,6 @@ public final class HostTransport implements AutoCloseable {
     /** Completes if a copy of this host starts elsewhere. This one then has no links until it is restarted. */
     public CompletableFuture<Void> whenReplaced() {
         return publisher.replacement.copy();
-    }
-
-    /** Returns how long a host that others know needs to contact {@code hostCount} hosts, which then have their ends of the sessions. */
-    public static long estimateContactMillis(int hostCount) {
-        return (1L + hostCount / HealthMonitor.CONTACTS_PER_TICK) * Timing.TICK_MILLIS;
     }
 
     /** Takes time linear in the number of hosts. */
@@ -175,29 +165,11 @@ public final class HostTransport implements AutoCloseable {
         int hostCount = mirror.getView().directory().getHostCount();
         long limitMillis =
                 Timing.LINK_TIMEOUT_MILLIS + (waiter.wasConnected ? 0 : LogMirror.getIntervalMillis(hostCount));
-        boolean isSettled = waiter.hostCursor > 0
-                || endpoint.isSettled()
-                || System.nanoTime() - waiter.startNanos > TimeUnit.MILLISECONDS.toNanos(limitMillis);
-        // A host that few others answer could not use its sessions.
-        if (isSettled && (!endpoint.isKeyKnown() || deriveSessions(waiter))) {
+        if (endpoint.isSettled()
+                || System.nanoTime() - waiter.startNanos > TimeUnit.MILLISECONDS.toNanos(limitMillis)) {
             waiters.remove(waiter);
             waiter.future.complete(null);
         }
-    }
-
-    /** Returns whether no host is left. It needs no message, so a silent host cannot delay it. */
-    private boolean deriveSessions(Waiter waiter) {
-        Directory directory = mirror.getView().directory();
-        int endIndex = Math.min(directory.getHostCount(), waiter.hostCursor + SESSIONS_PER_STEP);
-        for (; waiter.hostCursor < endIndex; waiter.hostCursor++) {
-            Peer peer =
-                    directory.getHostedCount(waiter.hostCursor) > 0 ? endpoint.peers.findPeer(waiter.hostCursor) : null;
-            if (peer != null) {
-                peer.deriveOutbound();
-            }
-        }
-        wakeups.release();
-        return endIndex == directory.getHostCount();
     }
 
     /** Has other hosts ask the standbys, and blocks until the questions that were in flight have had their time. */

@@ -9,7 +9,7 @@ import org.hopproof.core.commitment.OpeningVerifier;
  * empty one is a probe. A reply message is a header and a list of replies. All replies are padded to the length of an
  * answer for the whole directory, so a length shows a relay only their number.
  *
- * <p>Either list may be followed by a time on the prover's monotonic clock: the current time after replies, and the
+ * <p>Either list, except a probe, is followed by a time on the prover's monotonic clock: the current time after replies, and the
  * message's expiry after questions.
  */
 final class Messages {

@@ -100,26 +100,18 @@ final class Peer {
         return inbound;
     }
 
-    /** Opens {@code frame}, which holds questions, under the inbound session or the one that it establishes. */
-    int openQuestions(MessageCodec codec, ByteBuf frame) {
-        Session session = inbound;
-        if (session == null) {
-            synchronized (this) {
-                session = inbound;
-                if (session == null) {
-                    return establishInbound(codec, frame);
-                }
-            }
-        }
-        return codec.openQuestions(session, frame);
+    /** Returns the session that a message with {@code encapsulation} claims, or null if a key is unusable. It is slow. */
+    @Nullable
+    Session deriveInbound(byte[] encapsulation) {
+        return ownKeys.acceptSession(ownIndex, hostIndex, route.messageKey(), encapsulation);
     }
 
-    private int establishInbound(MessageCodec codec, ByteBuf frame) {
-        Session candidate =
-                ownKeys.acceptSession(ownIndex, hostIndex, route.messageKey(), MessageCodec.copyEncapsulation(frame));
-        int length = candidate == null ? MessageCodec.REJECTED : codec.openQuestions(candidate, frame);
+    /** Opens {@code frame}, which holds questions. If it opens under {@code candidate}, that becomes the inbound session. */
+    synchronized int openFirstQuestions(MessageCodec codec, @Nullable Session candidate, ByteBuf frame) {
+        Session session = inbound != null ? inbound : candidate;
+        int length = session == null ? MessageCodec.REJECTED : codec.openQuestions(session, frame);
         if (length != MessageCodec.REJECTED) {
-            inbound = candidate;
+            inbound = session;
         }
         return length;
     }

@@ -4,9 +4,9 @@ import org.hopproof.relay.link.Timing;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Estimates another host's monotonic clock from its replies, so that a question can state its expiry on that clock. No
- * wall clock takes part. If an estimate is too low, the host's empty reply to the expired message corrects it. All times
- * are in milliseconds and wrap. Thread-safe.
+ * Estimates another host's monotonic clock, so that a question can state its expiry on that clock. Each host sets that clock
+ * to its wall clock when it starts, so until a reply has shown the time, the estimate is this host's own clock. If an
+ * estimate is wrong, the host's empty reply to the message corrects it. All times are in milliseconds and wrap. Thread-safe.
  */
 final class PeerClock {
     /** The timeout of a question, and the delay of the reply that gave the estimate. */
@@ -18,9 +18,28 @@ final class PeerClock {
     /** Any reply replaces an older sample, since the peer's clock may have fallen behind. */
     private static final int MAX_SAMPLE_AGE_MILLIS = 30_000;
 
+    /** Set in an expiry that no reply supports. Such a one may also be too late, so it counts only if it is near. */
+    private static final int UNCONFIRMED_BIT = 1;
+
     private record Sample(int offsetMillis, int localMillis) {}
 
     private volatile @Nullable Sample sample;
+
+    /** Returns whether a message with {@code expiryMillis} may be answered at {@code ownMillis} of the receiver's clock. */
+    static boolean isValid(int expiryMillis, int ownMillis) {
+        int remainingMillis = expiryMillis - ownMillis;
+        return remainingMillis >= 0
+                && ((expiryMillis & UNCONFIRMED_BIT) == 0 || remainingMillis <= 2 * MESSAGE_LIFETIME_MILLIS);
+    }
+
+    /** Returns whether the messages so far had an expiry that the peer, whose clock shows {@code peerMillis}, did not accept. */
+    boolean isFirstEstimateWrong(int peerMillis, int ownMillis) {
+        return sample == null && !isValid(estimateFirstExpiry(ownMillis), peerMillis);
+    }
+
+    private static int estimateFirstExpiry(int ownMillis) {
+        return (ownMillis + MESSAGE_LIFETIME_MILLIS) | UNCONFIRMED_BIT;
+    }
 
     /** Keeps the sample of the reply with the shortest delay. */
     void recordTime(int peerMillis, int nowMillis) {
@@ -37,10 +56,10 @@ final class PeerClock {
     int appendExpiry(byte[] content, int length, int nowMillis) {
         Sample current = sample;
         if (current == null) {
-            return length;
+            return Messages.appendTime(content, length, estimateFirstExpiry(nowMillis));
         }
         int driftMillis = Math.abs(nowMillis - current.localMillis) / DRIFT_INTERVAL_MILLIS;
         return Messages.appendTime(
-                content, length, nowMillis + current.offsetMillis + driftMillis + MESSAGE_LIFETIME_MILLIS);
+                content, length, (nowMillis + current.offsetMillis + driftMillis + MESSAGE_LIFETIME_MILLIS) & ~UNCONFIRMED_BIT);
     }
 }

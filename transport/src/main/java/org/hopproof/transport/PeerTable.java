@@ -1,5 +1,6 @@
 package org.hopproof.transport;
 
+import java.util.Set;
 import io.netty.buffer.ByteBuf;
 import org.hopproof.relay.link.Frames;
 import java.util.Arrays;
@@ -26,6 +27,12 @@ final class PeerTable {
 
     /** The relays that the {@link RelayFailover} has chosen in place of those of the host's route, or null. */
     volatile int @Nullable [] substituteRelays;
+
+    /** The relays to which none of this host's relays has a link, by their reports. Nobody probes these. */
+    final Set<Integer> unlinkedRelays = ConcurrentHashMap.newKeySet();
+
+    /** Added to the event loops' time, it gives the clock on which this host states and checks expiries. */
+    volatile int clockOffsetMillis;
 
     private record RelayPair(int localRelay, int remoteRelay) {}
 

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Passes on the questions whose querier the sending host runs, and returns the replies on the route that the questions
- * took. An expired message gets an empty reply. Consecutive replies to one message travel together. Confined to one event loop.
+ * took. An expired message or a probe gets an empty reply. Consecutive replies to one message travel together. Confined to one event loop.
  */
 final class QuestionReceiver {
     /** About a millisecond of work. */
@@ -50,8 +50,8 @@ final class QuestionReceiver {
         // The message goes out even if it stays empty, which shows the querier that this host is up.
         writer.openMessage();
         byte[] content = loop.buffers.codec.plaintext;
-        if (Messages.hasTime(length, Messages.QUESTION_LENGTH)
-                && loop.readMillis() - Messages.readTime(content, length) > 0) {
+        if (!Messages.hasTime(length, Messages.QUESTION_LENGTH)
+                || !PeerClock.isValid(Messages.readTime(content, length), loop.readExpiryClock())) {
             flushReplies();
             return 0;
         }
@@ -176,7 +176,7 @@ final class QuestionReceiver {
                         (byte) Math.min(link.getRoundTripMillis(), Messages.MAX_ACCESS_MILLIS);
                 content[Messages.IS_WARMING_UP] = (byte) (warmUpState.getAsBoolean() ? 1 : 0);
                 ByteBuf frame = loop.buffers.codec.sealReplies(
-                        session, querierSlot, content, Messages.appendTime(content, length, loop.readMillis()));
+                        session, querierSlot, content, Messages.appendTime(content, length, loop.readExpiryClock()));
                 Frames.setTarget(frame, Frames.REPLIES, loop.slot, hostIndex, querierSlot, remoteRelay);
                 link.sendFrame(loop.eventLoop, hostIndex, frame);
             }

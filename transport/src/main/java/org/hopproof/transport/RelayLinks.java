@@ -1,5 +1,6 @@
 package org.hopproof.transport;
 
+import org.hopproof.relay.link.RelayReport;
 import java.util.Objects;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
@@ -243,7 +244,7 @@ final class RelayLinks {
 
     /** Measures the routes to {@code remoteRelay} over each link, at most once in a tick. */
     void compareRoutes(int remoteRelay, int nowMillis) {
-        boolean isDue = comparedRelays.add(remoteRelay);
+        boolean isDue = comparedRelays.add(remoteRelay) && !context.peers.unlinkedRelays.contains(remoteRelay);
         for (RelayLink link : links) {
             if (isDue && link != null && link.isReady()) {
                 sendProbe(link, COMPARISON_HOST, remoteRelay, nowMillis);
@@ -315,13 +316,16 @@ final class RelayLinks {
             }
             boolean isConnected = link != null && link.checkResponsive();
             newStatuses.add(new TransportStatus.RelayStatus(
-                    relay.address(), isConnected, link == null ? 0 : link.getRoundTripMillis()));
+                    relay.address(), isConnected, link == null ? 0 : link.getRoundTripMillis(),
+ link != null && link.report != null && link.report.lacksMemory()));
         }
         statuses = newStatuses;
         comparedRelays.clear();
         suspectRemoteRelays.removeIf(relayIndex -> directory.findRelay(relayIndex) == null);
         for (int relayIndex : suspectRemoteRelays.toIntArray()) {
-            probeRelay(relayIndex, nowMillis);
+            if (!context.peers.unlinkedRelays.contains(relayIndex)) {
+                probeRelay(relayIndex, nowMillis);
+            }
         }
     }
 
@@ -380,6 +384,11 @@ final class RelayLinks {
     final class RelayLink extends Link implements LookupLink {
         final int relayIndex;
         private final RelayRecord relay;
+
+        /** Only the links of the first event loop get one. */
+        @Nullable
+        RelayReport report;
+
         private int lastReceiveMillis;
         private boolean isSuspect;
         private int suspectFrameCount;
@@ -443,6 +452,11 @@ final class RelayLinks {
         @Override
         protected void handleBundleFrame(ByteBuf frame) throws IOException {
             listener.onBundleFrame(this, frame);
+        }
+
+        @Override
+        protected void handleReport(RelayReport newReport) {
+            report = newReport;
         }
 
         @Override

@@ -128,6 +128,9 @@ final class RelaySelector {
     /** {@code nearestRelays} are the candidates that accepted a connection, the nearest first. */
     void endSearch(List<Integer> nearestRelays) {
         isSearching = false;
+        if (nearestRelays.isEmpty()) {
+            failureMillis.clear();
+        }
         boolean hasFailure = countSilent(getFailureMillis()) > 0;
         int nextIndex = 0;
         for (int position = 0; position < relays.length && nextIndex < nearestRelays.size(); position++) {

@@ -334,7 +334,7 @@ final class RelayedSender implements QuestionSender {
         destination.isProbeDue = false;
         int contentLength = length == 0
                 ? 0
-                : destination.peer.clock.appendExpiry(loop.buffers.questions, length, loop.readMillis());
+                : destination.peer.clock.appendExpiry(loop.buffers.questions, length, loop.readExpiryClock());
         sendContent(destination, session, link, destination.remoteRelay, contentLength);
     }
 
@@ -386,7 +386,12 @@ final class RelayedSender implements QuestionSender {
                     nowMillis);
         }
         if (Messages.hasTime(length - Messages.REPLY_HEADER_LENGTH, replyLength)) {
-            peer.clock.recordTime(Messages.readTime(content, length), nowMillis);
+            int peerMillis = Messages.readTime(content, length);
+            int ownMillis = loop.readExpiryClock();
+            if (isEmpty && peer.clock.isFirstEstimateWrong(peerMillis, ownMillis)) {
+                repeatAttempts(destination, id -> true, false);
+            }
+            peer.clock.recordTime(peerMillis, ownMillis);
         }
         // A reply that its repetition on another route has overtaken speaks against its own route.
         if (isEmpty

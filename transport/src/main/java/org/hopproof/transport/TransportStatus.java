@@ -19,6 +19,11 @@ public record TransportStatus(
         int hostCount,
         int unreachableNetworkCount,
         long rejectedMessageCount) {
-    /** {@code isConnected} holds when every event loop has a link to the relay and it responds. */
-    public record RelayStatus(Address address, boolean isConnected, int roundTripMillis) {}
+    /**
+     * One of the host's relays.
+     *
+     * @param isConnected whether every event loop has a link to the relay and it responds
+     * @param lacksMemory whether the relay cannot store all networks' sealed answers
+     */
+    public record RelayStatus(Address address, boolean isConnected, int roundTripMillis, boolean lacksMemory) {}
 }

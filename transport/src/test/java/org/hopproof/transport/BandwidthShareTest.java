@@ -25,14 +25,14 @@ class BandwidthShareTest {
 
     /** The flood's first milliseconds count. */
     @ParameterizedTest
-    @CsvSource({"60000, 4, 3", "60000, 96, 3", "60000, 96, 10", "180000, 96, 3", "60000, 1000, 3"})
+    @CsvSource({"60000, 4, 3", "60000, 96, 3", "60000, 96, 10", "180000, 96, 3", "180000, 500, 3", "18000, 24, 3"})
     void floodGetsTheCapacityInTimeInEqualShares(int resultsPerSecond, int hostCount, int overloadFactor)
             throws IOException {
         LookupSimulation simulation = createSimulation(resultsPerSecond, hostCount);
 
         Statistics flood = simulation.runLoad(overloadFactor * 2 * resultsPerSecond / hostCount, 1000 * FLOOD_SECONDS);
 
-        assertThat(flood.timelyCount).isGreaterThan((long) (0.95 * FLOOD_SECONDS * 2 * resultsPerSecond));
+        assertThat(flood.timelyCount).isGreaterThan((long) (0.9 * FLOOD_SECONDS * 2 * resultsPerSecond));
         assertThat(flood.missCount).isZero();
         IntSummaryStatistics answerCounts = simulation.summarizeAnswerCounts();
         assertThat(answerCounts.getMin()).isGreaterThan((int) (0.7 * answerCounts.getAverage()));

@@ -1,5 +1,6 @@
 package org.hopproof.transport;
 
+import java.nio.ByteBuffer;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.hopproof.transport.TransportFixture.ECHO;
 import static org.hopproof.transport.TransportFixture.answered;
@@ -96,6 +97,38 @@ class EndpointTest {
         moved.endpoint.peers.substituteRelays = new int[] {1};
 
         moved.warmUp(PROVER);
+    }
+
+    @Test
+    void roundTripsComeFromTheRelaysReportsAndAStoppedRelayGetsNoProbe() {
+        querier.endpoint.startMonitor();
+        PeerTable peers = querier.endpoint.peers;
+        Polling.waitUntil(() -> peers.getRelayRoundTrip(3).isCurrent());
+
+        fixture.network.relays.get(3).close();
+        Polling.waitUntil(() -> peers.unlinkedRelays.contains(3));
+        // A bounce repeats the time of its probe. These two are in the future, so that no other probe has them.
+        int tickMillis = (int) TimeUnit.NANOSECONDS.toMillis(querier.eventLoop.ticker().nanoTime()) + 30_000;
+        int endMillis = tickMillis + 1;
+        List<byte[]> bounces = querier.recordFrames(Frames.BOUNCE);
+        querier.endpoint.executeOnFirstLoop(loop -> {
+            loop.links.suspectRemote(3, loop.readMillis());
+            loop.links.runTick(tickMillis);
+            loop.monitor.runTick(tickMillis);
+            loop.links.probeRelay(3, endMillis);
+        });
+
+        Polling.waitUntil(() -> countBounces(bounces, 3, endMillis) == 2);
+        assertThat(countBounces(bounces, 3, tickMillis)).isZero();
+        assertThat(peers.getRelayRoundTrip(3).isUnreachable()).isTrue();
+    }
+
+    private static long countBounces(List<byte[]> bounces, int relayIndex, int probeMillis) {
+        return bounces.stream()
+                .map(ByteBuffer::wrap)
+                .filter(bounce -> bounce.getInt(Frames.SOURCE_RELAY) == relayIndex
+                        && bounce.getShort(Frames.SOURCE_SLOT) == (short) probeMillis)
+                .count();
     }
 
     @Test
@@ -235,6 +268,7 @@ class EndpointTest {
         List<byte[]> frames = new CopyOnWriteArrayList<>();
         prover.filter = (relay, frame) ->
                 frame[Frames.TYPE] == Frames.QUESTIONS && frames.add(frame) ? List.of() : List.of(frame);
+        flooder.postponeExpiry(prover);
         flooder.sendQuestions(THIRD, PROVER, new int[RelayedSender.WINDOW_SIZE]).forEach(CompletableFuture::join);
         querier.postponeExpiry(prover);
         querier.fetchOutcome(PROVER, 7);

@@ -1,5 +1,6 @@
 package org.hopproof.transport;
 
+import java.util.concurrent.CompletableFuture;
 import java.util.ArrayList;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -173,26 +174,9 @@ class HostTransportTest {
     }
 
     @Test
-    void startingHostDerivesSessionsWithOnlyASampleOfTheHosts() throws Exception {
+    void hostDerivesSessionsOnlyWithItsSample() throws Exception {
         addRelay();
-        int otherCount = 10 * HealthMonitor.SAMPLE_SIZE;
-        for (int asn = 2; asn < 2 + otherCount; asn++) {
-            network.addMember(asn, Identity.generate(), new HostRoute(new MessageKeys().getPublicKey(), new int[] {0}));
-        }
-        HostTransport host = startHost(admitMember(1));
-
-        host.whenSettled().join();
-
-        assertThat(IntStream.range(0, otherCount)
-                        .filter(index ->
-                                host.getEndpoint().peers.findPeer(index).findOutbound() != null))
-                .hasSizeBetween(1, otherCount / 2);
-    }
-
-    @Test
-    void hostDerivesAllSessionsOnceTheSampleHasReplied() throws Exception {
-        addRelay();
-        int otherCount = 10 * HealthMonitor.CONTACTS_PER_TICK;
+        int otherCount = 4 * HealthMonitor.SAMPLE_SIZE;
         for (int asn = 2; asn < 2 + otherCount; asn++) {
             network.addMember(asn, Identity.generate(), new HostRoute(new MessageKeys().getPublicKey(), new int[] {0}));
         }
@@ -201,15 +185,21 @@ class HostTransportTest {
         List<Peer> others = IntStream.range(0, otherCount)
                 .mapToObj(host.getEndpoint().peers::findPeer)
                 .toList();
-        Polling.waitUntil(() -> others.get(0).findOutbound() != null);
+        // The sample begins with the host itself.
+        List<Peer> sample = others.subList(0, HealthMonitor.SAMPLE_SIZE - 1);
+        Polling.waitUntil(() -> sample.stream().allMatch(peer -> peer.findOutbound() != null));
 
-        others.subList(0, HealthMonitor.SAMPLE_SIZE).forEach(peer -> peer.recordReply(false));
+        sample.forEach(peer -> peer.recordReply(false));
+        host.whenSettled().join();
+        CompletableFuture<Void> ticks = new CompletableFuture<>();
+        host.getEndpoint().executeOnFirstLoop(loop -> {
+            IntStream.range(0, otherCount).forEach(tick -> loop.monitor.runTick(loop.readMillis()));
+            ticks.complete(null);
+        });
+        ticks.join();
 
-        // The probe of one host in each round would take twice this bound.
-        long startNanos = System.nanoTime();
-        Polling.waitUntil(
-                () -> others.stream().skip(HealthMonitor.SAMPLE_SIZE).allMatch(peer -> peer.findOutbound() != null));
-        assertThat(System.nanoTime() - startNanos).isLessThan(1_000_000L * otherCount * Timing.TICK_MILLIS / 2);
+        assertThat(others.subList(sample.size(), otherCount))
+                .allMatch(peer -> peer.findOutbound() == null && !peer.isProbeOutstanding());
     }
 
     @Test

@@ -1,5 +1,7 @@
 package org.hopproof.transport;
 
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.hopproof.core.crypto.Sha256.INT;
 import static org.hopproof.transport.TransportFixture.answered;
@@ -138,6 +140,28 @@ class HostileRelayTest {
     }
 
     @Test
+    void firstQuestionThatARelayDeliversLateReachesNoProver() {
+        querier = fixture.startHost(THIRD, 0, 1);
+        byte[] message = interceptQuestion(7);
+        prover.endpoint.peers.clockOffsetMillis += 2 * PeerClock.MESSAGE_LIFETIME_MILLIS;
+
+        prover.injectFrames(0, List.of(message));
+
+        Polling.waitUntil(() -> prover.endpoint.peers.findPeer(querier.getHostIndex()).findInbound() != null);
+        prover.injectFrames(0, List.of());
+        assertThat(prover.receivedSubjects).doesNotContain(7);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {-3_600_000, 3_600_000})
+    void firstQuestionIsAnsweredWhateverTheWallClocksShow(int skewMillis) {
+        TestHost third = fixture.startHost(THIRD, 0, 1);
+        third.endpoint.peers.clockOffsetMillis = skewMillis;
+
+        third.warmUp(PROVER);
+    }
+
+    @Test
     void replyToAnExpiredMessageCorrectsTheEstimateOfTheProversClock() {
         PeerClock clock = querier.endpoint.peers.findPeer(prover.getHostIndex()).clock;
         AtomicInteger lastSubject = new AtomicInteger();
@@ -245,6 +269,7 @@ class HostileRelayTest {
         querier.injectFrames(0, List.of(reflected));
 
         for (TestHost host : List.of(third, prover, querier)) {
+            Polling.waitUntil(() -> host.endpoint.getRejectedMessageCount() > 0);
             assertThat(host.receivedSubjects).doesNotContain(7);
             assertThat(host.endpoint.getRejectedMessageCount()).isEqualTo(1);
         }

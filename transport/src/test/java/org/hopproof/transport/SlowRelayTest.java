@@ -149,7 +149,7 @@ class SlowRelayTest {
             Polling.waitUntil(() -> firstLengthsByRelay.size() == 2);
             int probedRelay = isOld ? 0 : 1;
             assertThat(firstLengthsByRelay.get(probedRelay))
-                    .isEqualTo(firstLengthsByRelay.get(probedRelay ^ 1) - Messages.QUESTION_LENGTH);
+                    .isEqualTo(firstLengthsByRelay.get(probedRelay ^ 1) - Messages.QUESTION_LENGTH - Messages.TIME_LENGTH);
         }
     }
 
@@ -387,10 +387,10 @@ class SlowRelayTest {
     /** The parameters list the routes that answer a check within one retry: the initial one, the alternate route or another. */
     @ParameterizedTest
     @CsvSource({
-        "initial alternate route, true",
-        "alternate route initial, true",
-        "alternate route other, false",
-        "other alternate route, false"
+        "initial alternateRoute, true",
+        "alternateRoute initial, true",
+        "alternateRoute other, false",
+        "other alternateRoute, false"
     })
     void comparedAlternateRouteEndsOnceItNoLongerLeadsTheEstimatedRoute(String replyOrder, boolean isEndExpected)
             throws Exception {

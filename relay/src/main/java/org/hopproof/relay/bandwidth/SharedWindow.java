@@ -55,7 +55,8 @@ public final class SharedWindow {
     private long period;
     private long periodStartMillis;
     private long deliveredBytes;
-    private long lastCongestedPeriod = -SAMPLE_COUNT - 1;
+    private boolean isPeriodCongested;
+    private boolean hasLongQueue;
     private long previousDeliveredBytes;
     private long previousPeriodMillis = QUEUE_MILLIS;
 
@@ -79,7 +80,7 @@ public final class SharedWindow {
         Arrays.fill(rateSamples, INITIAL_BYTES);
     }
 
-    /** Returns the total time in which hosts waited for a window that was mostly full. */
+    /** Returns the total time in which the window was the limit, or results queued. */
     public synchronized long getCongestedMillis() {
         return congestedMillis;
     }
@@ -105,8 +106,8 @@ public final class SharedWindow {
 
     /** Returns whether so little is in flight that a result sent now measures its link's round trip. */
     synchronized boolean isDrained() {
-        boolean isQuiet = remainingDrainCount > 0 || period - lastCongestedPeriod > SAMPLE_COUNT;
-        return (isQuiet && totalChargedBytes <= 2 * maxSampleBytes / DRAINED_DIVISOR) || maxSampleBytes == MIN_BYTES;
+        long limitBytes = remainingDrainCount > 0 ? 2 * maxSampleBytes / DRAINED_DIVISOR : MIN_BYTES / DRAINED_DIVISOR;
+        return totalChargedBytes <= limitBytes || maxSampleBytes == MIN_BYTES;
     }
 
     /** Counts {@code byteCount} as in flight, and returns the period that {@link #releaseBytes} needs. */
@@ -129,13 +130,7 @@ public final class SharedWindow {
 
     /** Notes that a link has lookups and no share left. */
     synchronized void recordBlockedLink() {
-        if (2 * totalChargedBytes >= usableBytes) {
-            lastCongestedPeriod = period;
-        }
-    }
-
-    private boolean isPeriodCongested() {
-        return lastCongestedPeriod == period;
+        isPeriodCongested |= 2 * totalChargedBytes >= usableBytes;
     }
 
     private void addCharge(long chargePeriod, long byteCount) {
@@ -153,14 +148,19 @@ public final class SharedWindow {
             remainingDrainCount = isDrained() ? Math.min(remainingDrainCount - 1, 1) : remainingDrainCount - 1;
         } else {
             // The acknowledgements that a stall has held back arrive in the next period, so a sample covers two.
-            addRateSample(
-                    (previousDeliveredBytes + deliveredBytes) * QUEUE_MILLIS / (previousPeriodMillis + elapsedMillis));
+            long sampleBytes =
+                    (previousDeliveredBytes + deliveredBytes) * QUEUE_MILLIS / (previousPeriodMillis + elapsedMillis);
+            // A window that is far too large blocks no link, but it holds the deliveries of several periods.
+            hasLongQueue = totalChargedBytes > MIN_BYTES && totalChargedBytes > (hasLongQueue ? 1 : 2) * sampleBytes;
+            isPeriodCongested |= hasLongQueue;
+            addRateSample(sampleBytes);
             startDrainIfDue();
         }
-        congestedMillis += isPeriodCongested() ? QUEUE_MILLIS : 0;
+        congestedMillis += isPeriodCongested ? QUEUE_MILLIS : 0;
         previousDeliveredBytes = deliveredBytes;
         previousPeriodMillis = elapsedMillis;
         deliveredBytes = 0;
+        isPeriodCongested = false;
         periodStartMillis = nowMillis;
         for (long count = Math.min(SAMPLE_COUNT, elapsedMillis / QUEUE_MILLIS); count > 0; count--) {
             period++;
@@ -172,7 +172,7 @@ public final class SharedWindow {
 
     /** Without congestion the rate shows the demand, which is only a lower bound of the bandwidth. */
     private void addRateSample(long sampleBytes) {
-        if (isPeriodCongested() || sampleBytes > maxSampleBytes) {
+        if (isPeriodCongested || sampleBytes > maxSampleBytes) {
             rateSamples[nextSampleIndex] = sampleBytes;
             nextSampleIndex = (nextSampleIndex + 1) % SAMPLE_COUNT;
             maxSampleBytes = Math.max(MIN_BYTES, Arrays.stream(rateSamples).max().orElseThrow());
@@ -180,7 +180,7 @@ public final class SharedWindow {
     }
 
     private void startDrainIfDue() {
-        congestedCount = isPeriodCongested() ? congestedCount + 1 : 0;
+        congestedCount = isPeriodCongested ? congestedCount + 1 : 0;
         // The initial window is no measurement.
         peakBytes = maxSampleBytes == INITIAL_BYTES ? 0 : Math.max(peakBytes, maxSampleBytes);
         if (4 * maxSampleBytes < 3 * peakBytes || congestedCount == MAX_CONGESTED_COUNT) {

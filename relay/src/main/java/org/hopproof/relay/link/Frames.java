@@ -40,6 +40,9 @@ public final class Frames {
     /** Code: the operation. See {@code BundleFrames}. */
     public static final int BUNDLES = 11;
 
+    /** From a relay to a host's first slot. See {@link RelayReport}. */
+    public static final int REPORT = 12;
+
     public static final int CAUSE_HOST_ABSENT = 0;
     public static final int CAUSE_RELAY_UNREACHABLE = 1;
 

@@ -106,6 +106,8 @@ public abstract class Link extends ChannelInboundHandlerAdapter {
         throw new IOException("a relay sent datagram keys to a host");
     }
 
+    protected void handleReport(RelayReport report) {}
+
     /** Follows the end of the connection or of the attempt to open it. */
     protected abstract void handleClose();
 
@@ -247,6 +249,8 @@ public abstract class Link extends ChannelInboundHandlerAdapter {
             handleRoundTrip(millis);
         } else if (type == Frames.DATAGRAM_KEYS) {
             handleDatagramKeys(frame);
+        } else if (type == Frames.REPORT) {
+            handleReport(RelayReport.readFrom(frame));
         } else if (type == Frames.DRAIN) {
             isPeerDraining = true;
         } else if (Frames.isMessage(type)) {

@@ -45,6 +45,13 @@ public final class RoundTripEstimator {
         isSampleRequested = true;
     }
 
+    /** Discards the samples for an estimate from another source. */
+    public synchronized void replaceSamples(int millis) {
+        for (int count = 0; count < WINDOW_SIZE; count++) {
+            addSample(millis);
+        }
+    }
+
     public synchronized void addSample(int millis) {
         System.arraycopy(samples, 0, samples, 1, WINDOW_SIZE - 1);
         samples[0] = millis;

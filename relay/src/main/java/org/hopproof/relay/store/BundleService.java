@@ -188,6 +188,11 @@ public final class BundleService implements AutoCloseable {
         }
     }
 
+    /** Returns whether a current bundle does not fit into the memory. */
+    public boolean lacksMemory() {
+        return store.unstoredBundles.getCount() > 0;
+    }
+
     /** Takes time linear in the size of the directory. */
     public BundleStatistics getStatistics() {
         BundleStore.Snapshot snapshot = store.getSnapshot();

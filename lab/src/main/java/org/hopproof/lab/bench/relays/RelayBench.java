@@ -146,7 +146,7 @@ public final class RelayBench {
         reportProgress("starting the real host");
         double reachSeconds = measureReachSeconds();
         reportProgress("waiting for its sessions");
-        Thread.sleep(LogMirror.getIntervalMillis(hostCount) + HostTransport.estimateContactMillis(hostCount));
+        Thread.sleep(LogMirror.getIntervalMillis(hostCount));
         reportProgress("verifying a route from each network");
         Map<Reason, Long> unknownCounts = new ConcurrentSkipListMap<>();
         Outcomes table = Outcomes.of(verifyTable(unknownCounts));

@@ -55,6 +55,7 @@ final class SimulatedHost {
                 new Leaves(asn, EPOCH, listing.getSize(), seed, providerIndices, new int[0]), listing::getAsn);
         providerOpening = tree.createOpening(providerIndex, listing::getAsn);
         endpoint = new Endpoint(transport, List.of(eventLoop), identity, this::getDirectory, budget);
+        endpoint.alignClock(System.currentTimeMillis());
         endpoint.setHandler(this::answerQuestion);
     }
 
