@@ -30,6 +30,15 @@ class SealedAnswerTest extends SimulationTestBase {
     }
 
     @Test
+    void lookupThatTimesOutIsRepeatedAndCausesNoLiveQuestion() {
+        federation.relay.timeoutCount = 5;
+
+        assertThat(router.verifyUpdate(createSealedPath(PEERING_PATH)).verdict).isEqualTo(Verdict.VALID);
+        assertThat(federation.relay.timeoutCount).isZero();
+        assertThat(federation.questions).isEmpty();
+    }
+
+    @Test
     void liveQuestionOfAnotherEventLoopToASilentProverDoesNotBlockALookup() {
         federation.provers.values().forEach(prover -> prover.behavior = SimulatedProver.Behavior.STALLS);
         new Router(verifier.createClient("other"), 1).session.verify(1, createPath(PEERING_PATH), false);

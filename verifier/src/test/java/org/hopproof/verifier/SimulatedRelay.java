@@ -23,6 +23,10 @@ final class SimulatedRelay implements SealedAnswerSource.Factory {
     boolean isConnected = true;
     int windowSize = SealedAnswerSource.MAX_WINDOW_SIZE;
     boolean isAwaited;
+
+    /** The next lookups that end as timeouts. */
+    int timeoutCount;
+
     int delayMillis = 1;
     int lookupCount;
     private final SimulatedFederation federation;
@@ -63,7 +67,10 @@ final class SimulatedRelay implements SealedAnswerSource.Factory {
     }
 
     private void deliverOutcome(SealedAnswerSource.Listener listener, int tag, byte[] answer) {
-        if (answer == null) {
+        if (timeoutCount > 0) {
+            timeoutCount--;
+            listener.onSealedTimeout(tag);
+        } else if (answer == null) {
             listener.onSealedMiss(tag, isAwaited);
         } else {
             listener.onSealedAnswer(tag, answer, 0, answer.length);

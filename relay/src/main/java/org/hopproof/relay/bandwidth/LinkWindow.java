@@ -38,8 +38,7 @@ public final class LinkWindow {
     private long chargedBytes;
     private int untrackedBytes;
     private int roundTripMillis;
-    private int seriesCount;
-    private int seriesMinMillis;
+    private boolean isInSeries;
     private long seriesStartMillis;
     private float meanResultBytes = 512;
     private boolean isBlocked;
@@ -136,16 +135,14 @@ public final class LinkWindow {
         }
     }
 
-    /** The estimate rises only with flights that met no queue, to the shortest of a series, which a stall cannot raise. */
+    /** The estimate rises only with flights that met no queue, to the shortest of a series. */
     private void addRoundTripSample(int millis, boolean isUnqueued, long nowMillis) {
-        if (isUnqueued && (seriesCount == 0 || nowMillis - seriesStartMillis > Timing.REPLY_TIMEOUT_MILLIS)) {
-            seriesCount = 0;
+        if (isUnqueued && (!isInSeries || nowMillis - seriesStartMillis > Timing.REPLY_TIMEOUT_MILLIS)) {
             seriesStartMillis = nowMillis;
-            seriesMinMillis = MAX_ROUND_TRIP_MILLIS;
+            roundTripMillis = MAX_ROUND_TRIP_MILLIS;
         }
-        seriesCount = isUnqueued ? seriesCount + 1 : 0;
-        seriesMinMillis = Math.min(seriesMinMillis, millis);
-        roundTripMillis = seriesCount > 1 ? seriesMinMillis : Math.min(roundTripMillis, millis);
+        isInSeries = isUnqueued;
+        roundTripMillis = Math.min(roundTripMillis, millis);
     }
 
     private void releaseOldest(boolean isDelivered, long nowMillis) {

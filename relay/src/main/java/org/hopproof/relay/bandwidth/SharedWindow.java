@@ -13,7 +13,7 @@ import java.util.Arrays;
  *
  *            the window has lost a quarter, or MAX_CONGESTED_COUNT periods were congested in a row
  *   OPEN  ---------------------------------------------------------------------------------------------------->  DRAINING
- *         <--------------------- a period after it has drained, or after DRAIN_COUNT periods ------------------
+ *         <--------------------- 2 periods after it has drained, or after DRAIN_COUNT periods ------------------
  *
  * A route that has become longer looks like a queue, and would shrink the window without end. DRAINING uses a fraction of
  * the window, so that the links measure their round trips without the queue.
@@ -35,6 +35,10 @@ public final class SharedWindow {
     private static final int SHARE_PER_FREE_BYTE = 4;
 
     private static final float GUARANTEED_SHARE = 0.75f;
+
+    /** The periods after which a long queue counts. A stall or a longer route interrupts the deliveries for fewer. */
+    private static final int LONG_QUEUE_COUNT = 4;
+
     private static final int DRAINED_DIVISOR = 8;
     private static final int DRAIN_COUNT = 8;
     private static final int MAX_CONGESTED_COUNT = 300;
@@ -56,7 +60,7 @@ public final class SharedWindow {
     private long periodStartMillis;
     private long deliveredBytes;
     private boolean isPeriodCongested;
-    private boolean hasLongQueue;
+    private int longQueueCount;
     private long previousDeliveredBytes;
     private long previousPeriodMillis = QUEUE_MILLIS;
 
@@ -145,14 +149,12 @@ public final class SharedWindow {
         }
         if (remainingDrainCount > 0) {
             // One result for each of very many links may keep the window from draining, so the drain ends regardless.
-            remainingDrainCount = isDrained() ? Math.min(remainingDrainCount - 1, 1) : remainingDrainCount - 1;
+            remainingDrainCount = isDrained() ? Math.min(remainingDrainCount - 1, 2) : remainingDrainCount - 1;
         } else {
             // The acknowledgements that a stall has held back arrive in the next period, so a sample covers two.
             long sampleBytes =
                     (previousDeliveredBytes + deliveredBytes) * QUEUE_MILLIS / (previousPeriodMillis + elapsedMillis);
-            // A window that is far too large blocks no link, but it holds the deliveries of several periods.
-            hasLongQueue = totalChargedBytes > MIN_BYTES && totalChargedBytes > (hasLongQueue ? 1 : 2) * sampleBytes;
-            isPeriodCongested |= hasLongQueue;
+            checkQueueLength(sampleBytes);
             addRateSample(sampleBytes);
             startDrainIfDue();
         }
@@ -168,6 +170,13 @@ public final class SharedWindow {
             blockedHosts.endPeriod();
             addCharge(period, -chargedBytes[(int) (period % SAMPLE_COUNT)]);
         }
+    }
+
+    /** A window that is far too large blocks no link, but it holds the deliveries of several periods. */
+    private void checkQueueLength(long sampleBytes) {
+        long limitBytes = Math.max(MIN_BYTES, longQueueCount == LONG_QUEUE_COUNT ? sampleBytes : 2 * sampleBytes);
+        longQueueCount = totalChargedBytes > limitBytes ? Math.min(LONG_QUEUE_COUNT, longQueueCount + 1) : 0;
+        isPeriodCongested |= longQueueCount == LONG_QUEUE_COUNT;
     }
 
     /** Without congestion the rate shows the demand, which is only a lower bound of the bandwidth. */

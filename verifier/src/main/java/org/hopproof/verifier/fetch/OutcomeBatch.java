@@ -31,6 +31,7 @@ final class OutcomeBatch implements AnswerListener, SealedAnswerSource.Listener 
     private static final int MALFORMED = 0;
     private static final int MISSED = -1;
     private static final int AWAITED = -2;
+    private static final int TIMED_OUT = -3;
 
     private final EventLoop eventLoop;
     private final LogReader log;
@@ -81,6 +82,11 @@ final class OutcomeBatch implements AnswerListener, SealedAnswerSource.Listener 
     @Override
     public void onSealedMiss(int tag, boolean isAwaited) {
         addOutcome(tag, isAwaited ? AWAITED : MISSED);
+    }
+
+    @Override
+    public void onSealedTimeout(int tag) {
+        addOutcome(tag, TIMED_OUT);
     }
 
     @Override
@@ -232,6 +238,8 @@ final class OutcomeBatch implements AnswerListener, SealedAnswerSource.Listener 
             writer.writeSealedAnswer(answers, getOpeningOffset(index), openingLength);
         } else if (isValid) {
             writer.writeLiveAnswer(answerTokens[index], answers, getOpeningOffset(index), openingLength);
+        } else if (openingLength == TIMED_OUT) {
+            writer.writeTimeout();
         } else if (questions.isLookup()) {
             if (openingLength >= MALFORMED && questions.isCurrent(log.getDirectory())) {
                 dispatcher.reportInvalidAnswer();
