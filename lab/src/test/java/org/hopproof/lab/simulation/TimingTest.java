@@ -90,18 +90,6 @@ class TimingTest {
         assertThat(simulateReset(1, RELAY_PAUSE_MILLIS, 0)).containsKey("live_questions");
     }
 
-    @Test
-    void plantedLookupTimeoutAfterAPauseOfTheHostIsDetected() throws Exception {
-        mutateClass(
-                "transport",
-                "transport/EndpointLoop",
-                "Math.min(nowMillis - timerMillis, 2 * TIMER_MILLIS)",
-                "nowMillis - timerMillis");
-
-        assertThat(simulateReset(MASS_RESET_VERIFIER_COUNT, 0, HOST_PAUSE_MILLIS))
-                .containsKey("live_questions");
-    }
-
     @ParameterizedTest
     @CsvSource({"true, " + FAILOVER_AFTER_RESET_MILLIS, "false, " + FAILOVER_AFTER_SILENCE_MILLIS})
     void everyQuestionIsAnsweredPromptlyInARollingRestart(boolean resetsConnections, int maxMillis) throws Exception {

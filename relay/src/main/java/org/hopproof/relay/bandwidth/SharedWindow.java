@@ -13,7 +13,7 @@ import java.util.Arrays;
  *
  *            the window has lost a quarter, or MAX_CONGESTED_COUNT periods were congested in a row
  *   OPEN  ---------------------------------------------------------------------------------------------------->  DRAINING
- *         <--------------------- 2 periods after it has drained, or after DRAIN_COUNT periods ------------------
+ *         <------------------a round trip after it has drained, or after DRAIN_COUNT periods ------------------
  *
  * A route that has become longer looks like a queue, and would shrink the window without end. DRAINING uses a fraction of
  * the window, so that the links measure their round trips without the queue.
@@ -40,7 +40,7 @@ public final class SharedWindow {
     private static final int LONG_QUEUE_COUNT = 4;
 
     private static final int DRAINED_DIVISOR = 8;
-    private static final int DRAIN_COUNT = 8;
+    private static final int DRAIN_COUNT = 10;
     private static final int MAX_CONGESTED_COUNT = 300;
 
     /** The hosts with results in flight, and those of them that have had to wait since their last receipt. */
@@ -148,8 +148,10 @@ public final class SharedWindow {
             return;
         }
         if (remainingDrainCount > 0) {
-            // One result for each of very many links may keep the window from draining, so the drain ends regardless.
-            remainingDrainCount = isDrained() ? Math.min(remainingDrainCount - 1, 2) : remainingDrainCount - 1;
+            // Each link needs a further round trip, which is about as long as the drain has taken. One result for each
+            // of very many links may keep the window from draining, so the state ends regardless.
+            int elapsedCount = DRAIN_COUNT - --remainingDrainCount;
+            remainingDrainCount = isDrained() ? Math.min(remainingDrainCount, elapsedCount + 1) : remainingDrainCount;
         } else {
             // The acknowledgements that a stall has held back arrive in the next period, so a sample covers two.
             long sampleBytes =
