@@ -26,10 +26,13 @@ public final class LinkWindow {
     /** Four times the wait of a host that keeps to its grant. */
     private static final int MAX_WAIT_MILLIS = 2 * QUEUE_MILLIS;
 
+    private static final int UNKNOWN = -1;
+
     /** The weight of one frame in {@link #meanResultBytes}. */
     private static final float SAMPLE_WEIGHT = 1f / 8;
 
-    private record Flight(int receipt, int byteCount, int chargedBytes, long period, long sendMillis, boolean isUnqueued) {}
+    /** {@code queueMillis} is the delay that the flight met in the relay's queue at most, or {@link #UNKNOWN}. */
+    private record Flight(int receipt, int byteCount, int chargedBytes, long period, long sendMillis, int queueMillis) {}
 
     private final SharedWindow shared;
     private final int linkCount;
@@ -39,6 +42,10 @@ public final class LinkWindow {
     private int untrackedBytes;
     private int roundTripMillis;
     private boolean isInSeries;
+
+    /** The drains of the shared window that this link has had a measurement for. */
+    private int measuredDrainCount;
+
     private long seriesStartMillis;
     private float meanResultBytes = 512;
     private boolean isBlocked;
@@ -48,6 +55,7 @@ public final class LinkWindow {
         this.shared = shared;
         this.linkCount = linkCount;
         this.random = random;
+        measuredDrainCount = shared.getEndedDrainCount();
     }
 
     /** Sets the round trip that holds until results have measured it, from a ping that may have met the queue. */
@@ -90,16 +98,29 @@ public final class LinkWindow {
         if (untrackedBytes >= Math.min(MAX_UNTRACKED_BYTES, shared.getFairShareBytes() / linkCount / 2)) {
             receipt = random.getAsInt() | 1;
             int charge = (int) (untrackedBytes / getRouteFactor());
-            boolean isUnqueued = shared.isDrained();
+            int queueMillis = estimateQueueMillis();
             if (flights.isEmpty()) {
                 shared.activeHosts.updateLink(true, linkCount);
             }
             long period = shared.chargeBytes(charge, nowMillis);
-            flights.add(new Flight(receipt, untrackedBytes, charge, period, nowMillis, isUnqueued));
+            flights.add(new Flight(receipt, untrackedBytes, charge, period, nowMillis, queueMillis));
             chargedBytes += charge;
             untrackedBytes = 0;
         }
         frame.setInt(LookupFrames.RECEIPT, receipt).setInt(LookupFrames.GRANT, getGrant());
+    }
+
+    /** A link that sent nothing in the last drain measures its next flight, while the window is still accurate. */
+    private int estimateQueueMillis() {
+        int endedCount = shared.getEndedDrainCount();
+        if (shared.isDrained()) {
+            measuredDrainCount = endedCount + (shared.isDraining() ? 1 : 0);
+            return 0;
+        } else if (measuredDrainCount < endedCount) {
+            measuredDrainCount = endedCount;
+            return shared.estimateQueueMillis();
+        }
+        return UNKNOWN;
     }
 
     /** Returns the lookups that the host should have outstanding on this link. */
@@ -123,7 +144,8 @@ public final class LinkWindow {
             count++;
             if (flight.receipt == receipt) {
                 acknowledgedCount = count;
-                addRoundTripSample((int) (nowMillis - flight.sendMillis), flight.isUnqueued, nowMillis);
+                int millis = (int) (nowMillis - flight.sendMillis) - Math.max(0, flight.queueMillis);
+                addRoundTripSample(Math.max(0, millis), flight.queueMillis != UNKNOWN, nowMillis);
                 break;
             }
         }

@@ -69,6 +69,7 @@ public final class SharedWindow {
 
     private long peakBytes;
     private int remainingDrainCount;
+    private int endedDrainCount;
 
     private volatile long windowBytes = INITIAL_BYTES;
     
@@ -104,6 +105,15 @@ public final class SharedWindow {
         return Math.max(guaranteedBytes, Math.min(dynamicBytes, getFairShareBytes() / linkCount - linkBytes));
     }
 
+    synchronized boolean isDraining() {
+        return remainingDrainCount > 0;
+    }
+
+    synchronized int getEndedDrainCount() {
+        return endedDrainCount;
+    }
+
+    /** Returns an upper bound of the queue's delay, unless the window is too large. */
     synchronized int estimateQueueMillis() {
         return (int) (QUEUE_MILLIS * totalChargedBytes / windowBytes);
     }
@@ -152,6 +162,7 @@ public final class SharedWindow {
             // of very many links may keep the window from draining, so the state ends regardless.
             int elapsedCount = DRAIN_COUNT - --remainingDrainCount;
             remainingDrainCount = isDrained() ? Math.min(remainingDrainCount, elapsedCount + 1) : remainingDrainCount;
+            endedDrainCount += remainingDrainCount == 0 ? 1 : 0;
         } else {
             // The acknowledgements that a stall has held back arrive in the next period, so a sample covers two.
             long sampleBytes =
