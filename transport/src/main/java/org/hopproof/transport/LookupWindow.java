@@ -71,9 +71,10 @@ final class LookupWindow {
 
     private void recordRate(int queueSize, int waitMillis) {
         int limitMillis = baseMillis + MAX_QUEUE_MILLIS;
-        int size = Math.min(
-                SealedAnswerSource.MAX_WINDOW_SIZE, queueSize * limitMillis / Math.max(Timing.TIMER_MILLIS, waitMillis));
-        deliverableSize = waitMillis > limitMillis ? size : Math.max(deliverableSize, size);
+        int size = queueSize * limitMillis / Math.max(Timing.TIMER_MILLIS, waitMillis);
+        // Without the least growth, a route whose delay is just within the limit would keep the window at any size.
+        int grownSize = Math.max(deliverableSize, Math.max(size, queueSize + queueSize / 4));
+        deliverableSize = Math.min(SealedAnswerSource.MAX_WINDOW_SIZE, waitMillis > limitMillis ? size : grownSize);
     }
 
     /** A wait that a shorter queue has not shortened is that of the route. */

@@ -144,12 +144,13 @@ public final class LinkWindow {
             count++;
             if (flight.receipt == receipt) {
                 acknowledgedCount = count;
-                int millis = (int) (nowMillis - flight.sendMillis) - Math.max(0, flight.queueMillis);
-                addRoundTripSample(Math.max(0, millis), flight.queueMillis != UNKNOWN, nowMillis);
                 break;
             }
         }
         for (; acknowledgedCount > 0; acknowledgedCount--) {
+            Flight flight = flights.element();
+            int millis = (int) (nowMillis - flight.sendMillis) - Math.max(0, flight.queueMillis);
+            addRoundTripSample(Math.max(0, millis), flight.queueMillis != UNKNOWN, nowMillis);
             releaseOldest(true, nowMillis);
         }
         while (!flights.isEmpty() && nowMillis - flights.element().sendMillis > Timing.REPLY_TIMEOUT_MILLIS) {
