@@ -1,6 +1,5 @@
 package org.hopproof.relay;
 
-import org.hopproof.relay.bundle.LookupFrames;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import java.io.IOException;
@@ -11,6 +10,7 @@ import java.util.Map;
 import java.util.Objects;
 import org.hopproof.relay.bundle.Bundle;
 import org.hopproof.relay.bundle.BundleFrames;
+import org.hopproof.relay.bundle.LookupFrames;
 import org.hopproof.relay.link.Frames;
 import org.hopproof.relay.link.Link;
 import org.hopproof.relay.link.QueueBudget;

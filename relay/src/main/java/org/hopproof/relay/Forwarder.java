@@ -1,12 +1,12 @@
 package org.hopproof.relay;
 
-import java.util.function.Consumer;
 import io.netty.buffer.ByteBuf;
 import io.netty.util.concurrent.EventExecutor;
 import java.util.Arrays;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import org.hopproof.relay.link.Frames;
 import org.hopproof.relay.link.Link;

@@ -1,11 +1,8 @@
 package org.hopproof.relay;
 
-import java.util.Arrays;
-import io.netty.channel.EventLoop;
-import org.hopproof.relay.link.RelayReport;
-import org.hopproof.relay.bandwidth.SharedWindow;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
+import io.netty.channel.EventLoop;
 import io.netty.channel.group.ChannelGroup;
 import io.netty.channel.group.DefaultChannelGroup;
 import io.netty.handler.ssl.SslContext;
@@ -15,6 +12,7 @@ import io.netty.util.concurrent.Ticker;
 import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.util.Arrays;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -29,12 +27,14 @@ import org.hopproof.net.Identity;
 import org.hopproof.net.PinnedTls;
 import org.hopproof.net.TaskGuard;
 import org.hopproof.net.Transport;
+import org.hopproof.relay.bandwidth.SharedWindow;
 import org.hopproof.relay.bundle.BundleFrames;
 import org.hopproof.relay.datagram.DatagramCounters;
 import org.hopproof.relay.datagram.DatagramRoute;
 import org.hopproof.relay.link.Frames;
 import org.hopproof.relay.link.Link;
 import org.hopproof.relay.link.QueueBudget;
+import org.hopproof.relay.link.RelayReport;
 import org.hopproof.relay.link.RequestQueue;
 import org.hopproof.relay.link.Timing;
 import org.hopproof.relay.store.BundlePeers;
@@ -144,9 +144,8 @@ public final class Relay implements AutoCloseable {
         bundles.start();
         channels.add(serverChannel);
         EventLoop tickLoop = transport.getNextEventLoop();
-        connectTicks = tickLoop
-                .scheduleWithFixedDelay(
-                        TaskGuard.guardTask(() -> runTick(tickLoop)), 0, Timing.TICK_MILLIS, TimeUnit.MILLISECONDS);
+        connectTicks = tickLoop.scheduleWithFixedDelay(
+                TaskGuard.guardTask(() -> runTick(tickLoop)), 0, Timing.TICK_MILLIS, TimeUnit.MILLISECONDS);
     }
 
     /** A host that connected earlier would miss the bundles that are on disk. */
@@ -180,7 +179,7 @@ public final class Relay implements AutoCloseable {
                 datagramCounters.repairedCount.sum(),
                 datagramCounters.rejectedCount.sum(),
                 datagramCounters.fallbackCount.sum(),
- sharedWindow.getCongestedMillis());
+                sharedWindow.getCongestedMillis());
     }
 
     /** Takes time linear in the size of the directory. */

@@ -22,4 +22,4 @@ public record RelayStatistics(
         long repairedDatagrams,
         long rejectedDatagrams,
         long fallbackMessages,
- long congestedMillis) {}
+        long congestedMillis) {}

@@ -121,7 +121,7 @@ public final class Endpoint implements QuestionSender.Factory, SealedAnswerSourc
                                         .anyMatch(status -> status.isConnected()
                                                 && status.address().equals(first.address()))),
                         first.roundTripMillis(),
- first.lacksMemory()))
+                        first.lacksMemory()))
                 .toList();
     }
 

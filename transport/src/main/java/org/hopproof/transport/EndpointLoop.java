@@ -227,8 +227,7 @@ final class EndpointLoop implements RelayLinks.LinkListener {
             return;
         }
         int flowId = peers.getFlowId(frame);
-        if (workBySource.get(flowId) < WORK_PER_PASS
-                && !deferred.hasFlow(flowId)) {
+        if (workBySource.get(flowId) < WORK_PER_PASS && !deferred.hasFlow(flowId)) {
             workBySource.addTo(flowId, handleMessage(frame));
         } else {
             deferred.offerFrame(flowId, ByteBufUtil.getBytes(frame));

@@ -5,8 +5,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import org.hopproof.log.directory.Directory;
-import org.hopproof.log.directory.RelayRecord;
-import org.hopproof.relay.link.RoundTripEstimator;
 import org.hopproof.relay.link.Timing;
 import org.hopproof.transport.Peer.Health;
 import org.jspecify.annotations.Nullable;

@@ -62,7 +62,8 @@ public final class HostTransport implements AutoCloseable {
         endpoint.setWarmingUp(true);
         endpoint.startMonitor();
         RelayFailover failover = settings.addresses().isEmpty() ? endpoint.startFailover() : null;
-        publisher = new RoutePublisher(transport, identity, mirror, settings, endpoint.peers, failover, budget, signerSource);
+        publisher = new RoutePublisher(
+                transport, identity, mirror, settings, endpoint.peers, failover, budget, signerSource);
         mirror.addListener(syncListener);
         thread.start();
     }

@@ -164,10 +164,7 @@ final class LookupQueue {
 
     /** Returns whether a further lookup has a chance of a result. */
     boolean isUsable() {
-        return link != null
-                && link.isReady()
-                && getSize() < LookupFrames.MAX_PENDING_COUNT - BATCH_SIZE
-                && !isSilent();
+        return link != null && link.isReady() && getSize() < LookupFrames.MAX_PENDING_COUNT - BATCH_SIZE && !isSilent();
     }
 
     private boolean isDraining() {

@@ -60,6 +60,8 @@ final class PeerClock {
         }
         int driftMillis = Math.abs(nowMillis - current.localMillis) / DRIFT_INTERVAL_MILLIS;
         return Messages.appendTime(
-                content, length, (nowMillis + current.offsetMillis + driftMillis + MESSAGE_LIFETIME_MILLIS) & ~UNCONFIRMED_BIT);
+                content,
+                length,
+                (nowMillis + current.offsetMillis + driftMillis + MESSAGE_LIFETIME_MILLIS) & ~UNCONFIRMED_BIT);
     }
 }

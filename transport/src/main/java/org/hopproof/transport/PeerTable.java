@@ -1,18 +1,18 @@
 package org.hopproof.transport;
 
-import java.util.Set;
 import io.netty.buffer.ByteBuf;
-import org.hopproof.relay.link.Frames;
 import java.util.Arrays;
 import java.util.Iterator;
 import java.util.Map;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Supplier;
 import org.hopproof.log.directory.Directory;
 import org.hopproof.log.directory.HostRoute;
 import org.hopproof.net.Fingerprint;
+import org.hopproof.relay.link.Frames;
 import org.hopproof.relay.link.RoundTripEstimator;
 import org.hopproof.transport.Peer.Health;
 import org.jspecify.annotations.Nullable;

@@ -62,7 +62,8 @@ final class RelayDistances {
                 int millis = getReportedMillis(link, relayIndex);
                 RoundTripEstimator route = peers.getRouteRoundTrip(link.relayIndex, relayIndex);
                 isContradicted |= applyReport(link.relayIndex, relayIndex, millis, route);
-                shortestMillis = shortestMillis < 0 || (millis >= 0 && millis < shortestMillis) ? millis : shortestMillis;
+                shortestMillis =
+                        shortestMillis < 0 || (millis >= 0 && millis < shortestMillis) ? millis : shortestMillis;
             }
         }
         int preferredMillis = getReportedMillis(links.chooseProbeLink(relayIndex), relayIndex);

@@ -1,7 +1,5 @@
 package org.hopproof.transport;
 
-import org.hopproof.relay.link.RelayReport;
-import java.util.Objects;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
@@ -13,6 +11,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import org.hopproof.log.directory.Directory;
 import org.hopproof.log.directory.HostRoute;
 import org.hopproof.log.directory.RelayRecord;
@@ -22,6 +21,7 @@ import org.hopproof.relay.link.ConnectBackoff;
 import org.hopproof.relay.link.Frames;
 import org.hopproof.relay.link.Link;
 import org.hopproof.relay.link.QueueBudget;
+import org.hopproof.relay.link.RelayReport;
 import org.hopproof.relay.link.RoundTripEstimator;
 import org.hopproof.relay.link.Timing;
 import org.jspecify.annotations.Nullable;
@@ -316,8 +316,10 @@ final class RelayLinks {
             }
             boolean isConnected = link != null && link.checkResponsive();
             newStatuses.add(new TransportStatus.RelayStatus(
-                    relay.address(), isConnected, link == null ? 0 : link.getRoundTripMillis(),
- link != null && link.report != null && link.report.lacksMemory()));
+                    relay.address(),
+                    isConnected,
+                    link == null ? 0 : link.getRoundTripMillis(),
+                    link != null && link.report != null && link.report.lacksMemory()));
         }
         statuses = newStatuses;
         comparedRelays.clear();

@@ -63,7 +63,8 @@ final class RelaySelector {
     void advanceTime(int elapsedMillis, IntPredicate wasHeard) {
         nowMillis += elapsedMillis;
         Arrays.setAll(
-                silenceMillis, position -> wasHeard.test(relays[position]) ? 0 : silenceMillis[position] + elapsedMillis);
+                silenceMillis,
+                position -> wasHeard.test(relays[position]) ? 0 : silenceMillis[position] + elapsedMillis);
         if (IntStream.of(relays).anyMatch(wasHeard)) {
             confirmedRelays = Arrays.equals(confirmedRelays, relays) ? confirmedRelays : relays.clone();
             if (isCutOff || (countSilent(SILENCE_MILLIS) == 0 && isAllPreferred())) {
@@ -105,7 +106,9 @@ final class RelaySelector {
     }
 
     private boolean isSearchDue() {
-        return !isSearching && nowMillis >= nextSearchMillis && (countSilent(getFailureMillis()) > 0 || !isAllPreferred());
+        return !isSearching
+                && nowMillis >= nextSearchMillis
+                && (countSilent(getFailureMillis()) > 0 || !isAllPreferred());
     }
 
     private List<Integer> listCandidates(Collection<Integer> listedRelays) {

@@ -1,10 +1,10 @@
 package org.hopproof.transport;
 
-import java.util.Objects;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
@@ -81,7 +81,9 @@ final class RoutePublisher implements AutoCloseable {
     boolean runStep(Directory directory) throws InterruptedException {
         int[] confirmedRelays = failover == null ? null : failover.getConfirmedRelays();
         if (replacement.isDone()
-                || (settledDirectory != null && directory.sharesHosts(settledDirectory) && Arrays.equals(confirmedRelays, settledRelays))
+                || (settledDirectory != null
+                        && directory.sharesHosts(settledDirectory)
+                        && Arrays.equals(confirmedRelays, settledRelays))
                 || nextAttemptNanos - System.nanoTime() > 0) {
             return false;
         }
@@ -144,9 +146,7 @@ final class RoutePublisher implements AutoCloseable {
         HostRoute expected = new HostRoute(peers.getOwnKeys().getPublicKey(), relayIndexes);
         if (!expected.equals(published)) {
             LOGGER.atLevel(usesOwnRelay ? Level.DEBUG : Level.INFO)
-                    .log(
-                            "using the relays {}",
-RelayChooser.listAddresses(directory, relayIndexes));
+                    .log("using the relays {}", RelayChooser.listAddresses(directory, relayIndexes));
             return Commands.setHostRoute(directory, signer.asn(), signer.keys(), fingerprint, expected);
         }
         if (!usesOwnRelay && listed != null && !listed.isShared()) {
@@ -161,8 +161,7 @@ RelayChooser.listAddresses(directory, relayIndexes));
     private int[] chooseShared(Map<Integer, RelayRecord> shared, int[] currentRelays)
             throws IOException, InterruptedException {
         if (settings.addresses().isEmpty()) {
-            return RelayChooser.chooseNearest(
-                    shared, currentRelays, transport);
+            return RelayChooser.chooseNearest(shared, currentRelays, transport);
         }
         int[] configured = RelayChooser.findConfigured(shared, settings.addresses());
         if (configured.length == 0) {

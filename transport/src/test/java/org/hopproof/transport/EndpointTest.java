@@ -1,10 +1,10 @@
 package org.hopproof.transport;
 
-import java.nio.ByteBuffer;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.hopproof.transport.TransportFixture.ECHO;
 import static org.hopproof.transport.TransportFixture.answered;
 
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -108,7 +108,8 @@ class EndpointTest {
         fixture.network.relays.get(3).close();
         Polling.waitUntil(() -> peers.unlinkedRelays.contains(3));
         // A bounce repeats the time of its probe. These two are in the future, so that no other probe has them.
-        int tickMillis = (int) TimeUnit.NANOSECONDS.toMillis(querier.eventLoop.ticker().nanoTime()) + 30_000;
+        int tickMillis =
+                (int) TimeUnit.NANOSECONDS.toMillis(querier.eventLoop.ticker().nanoTime()) + 30_000;
         int endMillis = tickMillis + 1;
         List<byte[]> bounces = querier.recordFrames(Frames.BOUNCE);
         querier.endpoint.executeOnFirstLoop(loop -> {

@@ -1,15 +1,13 @@
 package org.hopproof.transport;
 
-import java.util.concurrent.CompletableFuture;
-import java.util.ArrayList;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.hopproof.log.client.LogMirror;
 import org.hopproof.log.directory.Commands;
@@ -23,10 +21,11 @@ import org.hopproof.net.Polling;
 import org.hopproof.net.Transport;
 import org.hopproof.relay.RelayNetwork;
 import org.hopproof.relay.link.QueueBudget;
-import org.hopproof.relay.link.Timing;
 import org.hopproof.transport.TransportStatus.RelayStatus;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class HostTransportTest {
     private final RelayNetwork network = new RelayNetwork();

@@ -1,7 +1,5 @@
 package org.hopproof.transport;
 
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.hopproof.core.crypto.Sha256.INT;
 import static org.hopproof.transport.TransportFixture.answered;
@@ -25,6 +23,8 @@ import org.hopproof.transport.TransportFixture.TestHost;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Relay 0, which both hosts prefer, drops, replays, reorders, corrupts, misroutes and inspects messages. */
 class HostileRelayTest {
@@ -143,11 +143,12 @@ class HostileRelayTest {
     void firstQuestionThatARelayDeliversLateReachesNoProver() {
         querier = fixture.startHost(THIRD, 0, 1);
         byte[] message = interceptQuestion(7);
-        prover.endpoint.peers.clockOffsetMillis += 2 * PeerClock.MESSAGE_LIFETIME_MILLIS;
+        prover.endpoint.peers.clockOffsetMillis = 2 * PeerClock.MESSAGE_LIFETIME_MILLIS;
 
         prover.injectFrames(0, List.of(message));
 
-        Polling.waitUntil(() -> prover.endpoint.peers.findPeer(querier.getHostIndex()).findInbound() != null);
+        Polling.waitUntil(
+                () -> prover.endpoint.peers.findPeer(querier.getHostIndex()).findInbound() != null);
         prover.injectFrames(0, List.of());
         assertThat(prover.receivedSubjects).doesNotContain(7);
     }

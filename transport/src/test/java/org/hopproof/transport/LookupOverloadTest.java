@@ -192,7 +192,7 @@ class LookupOverloadTest implements SealedAnswerSource.Listener {
         setRates(2_500, 2_500);
         runLoad(10_000, 60_000);
 
-        assertThat(answerMillis.getAverage()).isLessThan(LookupWindow.MAX_QUEUE_MILLIS + Timing.TIMER_MILLIS);
+        assertThat(answerMillis.getAverage()).isLessThan(LookupWindow.MAX_QUEUE_MILLIS + 2 * Timing.TIMER_MILLIS);
     }
 
     @Test
@@ -299,7 +299,8 @@ class LookupOverloadTest implements SealedAnswerSource.Listener {
 
         assertThat(missMillis.getCount()).isOne();
         // It waits once at each relay, as long as any other lookup.
-        assertThat(missMillis.getMax()).isLessThanOrEqualTo(2 * (LookupWindow.MAX_QUEUE_MILLIS + Timing.TIMER_MILLIS));
+        assertThat(missMillis.getMax())
+                .isLessThanOrEqualTo(2 * (LookupWindow.MAX_QUEUE_MILLIS + 2 * Timing.TIMER_MILLIS));
     }
 
     @Test

@@ -1,20 +1,20 @@
 package org.hopproof.transport;
 
-import org.hopproof.relay.bandwidth.LinkWindow;
-import org.hopproof.relay.bandwidth.SharedWindow;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import java.util.LinkedHashSet;
-import java.util.Set;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import it.unimi.dsi.fastutil.ints.IntArrayFIFOQueue;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.IntSummaryStatistics;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.Stream;
+import org.hopproof.relay.bandwidth.LinkWindow;
+import org.hopproof.relay.bandwidth.SharedWindow;
 import org.hopproof.relay.bundle.LookupFrames;
 import org.hopproof.relay.link.Frames;
 import org.hopproof.relay.link.RoundTripEstimator;
@@ -403,7 +403,7 @@ final class LookupSimulation {
         public void onSealedTimeout(int tag) {
             openCount--;
             getStatistics().timeoutCount++;
- deferredTags.enqueueFirst(tag);
+            deferredTags.enqueueFirst(tag);
         }
 
         @Override

@@ -80,7 +80,8 @@ class LookupWindowTest {
     /** The last burst takes the relays 82 of the 90 ms, so the order of service alone decides which lookups are late. */
     @ParameterizedTest
     @CsvSource({"100, 30, 0.001", "250, 5, 0.001", "250, 30, 0.001", "400, 5, 0.01"})
-    void coldBurstThatTheRelaysAnswerInTimeIsNotDeferred(int lookupsPerHost, int maxJitterMillis, double maxLoss) throws IOException {
+    void coldBurstThatTheRelaysAnswerInTimeIsNotDeferred(int lookupsPerHost, int maxJitterMillis, double maxLoss)
+            throws IOException {
         double loss = measureLoss(110, 900, simulation -> {
             simulation.maxJitterMillis = maxJitterMillis;
             simulation.offerBurst(lookupsPerHost);

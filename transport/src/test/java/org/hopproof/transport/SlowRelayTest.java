@@ -149,7 +149,8 @@ class SlowRelayTest {
             Polling.waitUntil(() -> firstLengthsByRelay.size() == 2);
             int probedRelay = isOld ? 0 : 1;
             assertThat(firstLengthsByRelay.get(probedRelay))
-                    .isEqualTo(firstLengthsByRelay.get(probedRelay ^ 1) - Messages.QUESTION_LENGTH - Messages.TIME_LENGTH);
+                    .isEqualTo(
+                            firstLengthsByRelay.get(probedRelay ^ 1) - Messages.QUESTION_LENGTH - Messages.TIME_LENGTH);
         }
     }
 

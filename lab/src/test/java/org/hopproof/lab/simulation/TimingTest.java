@@ -85,7 +85,10 @@ class TimingTest {
     @Test
     void plantedEarlyLookupTimeoutIsDetected() throws Exception {
         mutateClass(
-                "transport", "transport/LookupQueue", "getSilenceMillis() > Timing.REPLY_TIMEOUT_MILLIS", "getSilenceMillis() > 60");
+                "transport",
+                "transport/LookupQueue",
+                "getSilenceMillis() > Timing.REPLY_TIMEOUT_MILLIS",
+                "getSilenceMillis() > 60");
 
         assertThat(simulateReset(1, RELAY_PAUSE_MILLIS, 0)).containsKey("live_questions");
     }

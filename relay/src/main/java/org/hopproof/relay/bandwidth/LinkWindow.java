@@ -32,7 +32,8 @@ public final class LinkWindow {
     private static final float SAMPLE_WEIGHT = 1f / 8;
 
     /** {@code queueMillis} is the delay that the flight met in the relay's queue at most, or {@link #UNKNOWN}. */
-    private record Flight(int receipt, int byteCount, int chargedBytes, long period, long sendMillis, int queueMillis) {}
+    private record Flight(
+            int receipt, int byteCount, int chargedBytes, long period, long sendMillis, int queueMillis) {}
 
     private final SharedWindow shared;
     private final int linkCount;

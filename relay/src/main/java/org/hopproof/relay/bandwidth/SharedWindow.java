@@ -72,7 +72,7 @@ public final class SharedWindow {
     private int endedDrainCount;
 
     private volatile long windowBytes = INITIAL_BYTES;
-    
+
     private volatile long freeBytes = INITIAL_BYTES;
 
     /** Less than the window in DRAINING. */
@@ -98,8 +98,8 @@ public final class SharedWindow {
     /** Returns the bytes that a link may add to its {@code linkBytes} in flight, as one of a host's {@code linkCount}. */
     float getSendableBytes(long linkBytes, int linkCount) {
         // Sending lowers the free bytes too.
-        float dynamicBytes = (float) (SHARE_PER_FREE_BYTE * freeBytes - linkBytes * linkCount)
-                / (linkCount + SHARE_PER_FREE_BYTE);
+        float dynamicBytes =
+                (float) (SHARE_PER_FREE_BYTE * freeBytes - linkBytes * linkCount) / (linkCount + SHARE_PER_FREE_BYTE);
         // This part of an equal share lets a quiet host send a burst without waiting for the others to give way.
         float guaranteedBytes = GUARANTEED_SHARE * usableBytes / (activeHosts.getCount() * linkCount) - linkBytes;
         return Math.max(guaranteedBytes, Math.min(dynamicBytes, getFairShareBytes() / linkCount - linkBytes));
@@ -197,7 +197,8 @@ public final class SharedWindow {
         if (isPeriodCongested || sampleBytes > maxSampleBytes) {
             rateSamples[nextSampleIndex] = sampleBytes;
             nextSampleIndex = (nextSampleIndex + 1) % SAMPLE_COUNT;
-            maxSampleBytes = Math.max(MIN_BYTES, Arrays.stream(rateSamples).max().orElseThrow());
+            maxSampleBytes =
+                    Math.max(MIN_BYTES, Arrays.stream(rateSamples).max().orElseThrow());
         }
     }
 

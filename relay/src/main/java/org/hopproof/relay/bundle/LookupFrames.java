@@ -1,7 +1,7 @@
 package org.hopproof.relay.bundle;
 
-import io.netty.buffer.Unpooled;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import java.io.IOException;
 import org.hopproof.relay.link.Frames;
 

@@ -18,7 +18,6 @@ import org.hopproof.log.directory.Directory;
 import org.hopproof.net.TaskGuard;
 import org.hopproof.relay.bundle.Bundle;
 import org.hopproof.relay.bundle.BundleFrames;
-import org.hopproof.relay.bundle.LookupFrames;
 import org.hopproof.relay.link.FairQueue;
 import org.hopproof.relay.link.Frames;
 import org.hopproof.relay.link.QueueBudget;

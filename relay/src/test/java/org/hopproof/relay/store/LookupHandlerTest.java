@@ -54,8 +54,8 @@ class LookupHandlerTest {
                 bundle.getEpoch(),
                 bundle.getIdHigh(entryIndex),
                 bundle.getIdLow(entryIndex));
-        ByteBuf results =
-                new LookupHandler(node.store, node.counters).createResults(lookups, 1, UnpooledByteBufAllocator.DEFAULT);
+        ByteBuf results = new LookupHandler(node.store, node.counters)
+                .createResults(lookups, 1, UnpooledByteBufAllocator.DEFAULT);
         try {
             return ByteBufUtil.getBytes(results.skipBytes(Frames.HEADER_LENGTH + LookupFrames.RESULT_HEADER_LENGTH));
         } finally {

@@ -34,7 +34,6 @@ import org.hopproof.lab.cluster.ProcessKind;
 import org.hopproof.lab.topology.Shuffles;
 import org.hopproof.log.client.LogMirror;
 import org.hopproof.log.directory.HostRoute;
-import org.hopproof.transport.HostTransport;
 
 /** Measures what a federation of many single-network hosts costs one real host and the relays. Not thread-safe. */
 public final class RelayBench {
