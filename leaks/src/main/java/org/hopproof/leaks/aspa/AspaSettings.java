@@ -26,12 +26,7 @@ public record AspaSettings(String source, Integer refreshSeconds, Integer maxAge
         }
         boolean isUrl = source.contains("://");
         if (isUrl) {
-            URI url = HttpUrls.parse("source", source);
-            if (!allowPlainHttp && !isHttps(url) && !isLoopback(url.getHost())) {
-                throw new BadInputException("source is plain HTTP to another machine, so altered records could reject"
-                        + " routes; use HTTPS, a loopback address or a file, or set allow_plain_http = true if the link is"
-                        + " protected otherwise");
-            }
+            checkUrl("source", source, allowPlainHttp);
         }
         refreshSeconds = Objects.requireNonNullElse(refreshSeconds, isUrl ? 300 : 2);
         maxAgeSeconds =
@@ -48,8 +43,14 @@ public record AspaSettings(String source, Integer refreshSeconds, Integer maxAge
         return new AspaSettings(source, null, null, false);
     }
 
-    static boolean isHttps(URI url) {
-        return "https".equalsIgnoreCase(url.getScheme());
+    /** @throws BadInputException naming {@code field}, unless records may be downloaded from the URL {@code text} */
+    static void checkUrl(String field, String text, boolean allowPlainHttp) {
+        URI url = HttpUrls.parse(field, text);
+        if (!allowPlainHttp && !"https".equalsIgnoreCase(url.getScheme()) && !isLoopback(url.getHost())) {
+            throw new BadInputException(field + " is plain HTTP to another machine, so altered records could reject"
+                    + " routes; use HTTPS, a loopback address or a file, or set allow_plain_http = true if the link is"
+                    + " protected otherwise");
+        }
     }
 
     /** Resolves no name, since its address can change. */

@@ -1,10 +1,22 @@
 package org.hopproof.leaks.aspa;
 
+import org.apache.hc.core5.http.protocol.HttpContext;
+import org.apache.hc.core5.http.HttpException;
+import org.apache.hc.core5.http.HttpResponse;
+import org.apache.hc.core5.http.HttpRequest;
+import org.apache.hc.core5.http.HttpStatus;
+import org.apache.hc.core5.http.ClassicHttpResponse;
+import org.apache.hc.client5.http.utils.DateUtils;
+import org.apache.hc.client5.http.impl.DefaultRedirectStrategy;
+import org.apache.hc.client5.http.impl.classic.CloseableHttpClient;
+import org.apache.hc.client5.http.classic.methods.HttpGet;
+import org.hopproof.leaks.OutboundHttp;
+import java.time.Duration;
+import java.net.URI;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.HttpURLConnection;
-import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -37,7 +49,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class AspaSource implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(AspaSource.class);
-    private static final int TIMEOUT_MILLIS = 60_000;
+    private static final Duration TIMEOUT = Duration.ofSeconds(60);
     private static final int FIRST_RETRY_SECONDS = 10;
     private static final int MAX_RETRY_SECONDS = 300;
 
@@ -53,6 +65,16 @@ public final class AspaSource implements AutoCloseable {
 
     /** @param generatedSeconds the Unix time that the document states, or else that of its file or its download */
     private record Snapshot(AspaJson.Document document, long generatedSeconds) {}
+
+    /** Applies the rule for the configured URL to each that a validator redirects to. */
+    private final class CheckedRedirects extends DefaultRedirectStrategy {
+        @Override
+        public URI getLocationURI(HttpRequest request, HttpResponse response, HttpContext context) throws HttpException {
+            URI location = super.getLocationURI(request, response, context);
+            AspaSettings.checkUrl("the redirect of source", location.toString(), settings.allowPlainHttp());
+            return location;
+        }
+    }
 
     /** One thread refreshes, and the other expires records even while a download hangs. */
     private final ScheduledExecutorService executor =
@@ -143,28 +165,23 @@ public final class AspaSource implements AutoCloseable {
         }
     }
 
-    /** The JDK's newer HTTP client has no timeout for a body that stalls. */
     private void refreshUrl() throws IOException {
-        URI url = HttpUrls.parse("source", settings.source());
-        HttpURLConnection connection = (HttpURLConnection) url.toURL().openConnection();
-        // A redirect keeps the scheme, but could lead from loopback to another machine.
-        connection.setInstanceFollowRedirects(AspaSettings.isHttps(url) || settings.allowPlainHttp());
-        connection.setConnectTimeout(TIMEOUT_MILLIS);
-        connection.setReadTimeout(TIMEOUT_MILLIS);
-        connection.setRequestProperty("Accept", "application/json");
-        connection.setRequestProperty("Accept-Encoding", "gzip");
+        HttpGet request = new HttpGet(HttpUrls.parse("source", settings.source()));
+        request.setHeader("Accept", "application/json");
+        request.setHeader("Accept-Encoding", "gzip");
         if (!isTimestampDue()) {
-            lastDownload.conditions().forEach(connection::setRequestProperty);
+            lastDownload.conditions().forEach(request::setHeader);
         }
-        try {
-            int status = connection.getResponseCode();
-            if (status == HttpURLConnection.HTTP_OK) {
-                lastDownload = readDownload(connection);
-            } else if (status != HttpURLConnection.HTTP_NOT_MODIFIED) {
-                throw new BadInputException("the validator responded with HTTP status " + status);
+        // Closing the client aborts the connection. Closing the response would read the rest of its body.
+        try (CloseableHttpClient client = OutboundHttp.createBuilder(TIMEOUT)
+                        .setRedirectStrategy(new CheckedRedirects())
+                        .build()) {
+            ClassicHttpResponse response = client.executeOpen(null, request, null);
+            if (response.getCode() == HttpStatus.SC_OK) {
+                lastDownload = readDownload(response);
+            } else if (response.getCode() != HttpStatus.SC_NOT_MODIFIED) {
+                throw new BadInputException("the validator responded with HTTP status " + response.getCode());
             }
-        } finally {
-            connection.disconnect();
         }
         AspaJson.Document document = lastDownload.document();
         if (document == null) {
@@ -186,16 +203,19 @@ public final class AspaSource implements AutoCloseable {
     }
 
     /** Throws unless the body is complete JSON, so that no tag is cached with a part of its document. */
-    private Download readDownload(HttpURLConnection connection) throws IOException {
+    private Download readDownload(ClassicHttpResponse response) throws IOException {
         Map<String, String> conditions = new HashMap<>();
-        conditions.computeIfAbsent("If-None-Match", unused -> connection.getHeaderField("ETag"));
-        // The document can change again within the second of its modification.
-        if (connection.getLastModified() != connection.getDate()) {
-            conditions.computeIfAbsent("If-Modified-Since", unused -> connection.getHeaderField("Last-Modified"));
+        if (response.containsHeader("ETag")) {
+            conditions.put("If-None-Match", response.getFirstHeader("ETag").getValue());
         }
-        InputStream body = new ResponseBody(connection.getInputStream(), connection.getContentLengthLong(), clock);
+        Instant modified = DateUtils.parseStandardDate(response, "Last-Modified");
+        // The document can change again within the second of its modification.
+        if (modified != null && !modified.equals(DateUtils.parseStandardDate(response, "Date"))) {
+            conditions.put("If-Modified-Since", response.getFirstHeader("Last-Modified").getValue());
+        }
+        InputStream body = new ResponseBody(response.getEntity().getContent(), clock);
         AspaJson.Document document = AspaJson.findDocument(TextLines.createReader(body));
-        return new Download(conditions, connection.getLastModified(), document);
+        return new Download(conditions, modified == null ? 0 : modified.toEpochMilli(), document);
     }
 
     private static AspaJson.Document readDocument(InputStream input) throws IOException {

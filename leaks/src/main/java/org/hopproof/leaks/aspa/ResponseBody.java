@@ -5,23 +5,16 @@ import java.io.InputStream;
 import java.util.concurrent.TimeUnit;
 import org.hopproof.net.Clock;
 
-/**
- * The body of a response, with two checks that {@link java.net.HttpURLConnection} lacks: its length, and a deadline for
- * all of it. Not thread-safe.
- */
+/** The body of a response, with a deadline for all of it. Closing it reads nothing more. Not thread-safe. */
 final class ResponseBody extends InputStream {
     static final int TIMEOUT_SECONDS = 600;
 
     private final InputStream input;
-    private final long expectedLength;
     private final Clock clock;
     private final long startNanos;
-    private long receivedLength;
 
-    /** @param expectedLength the Content-Length header, or -1 without one */
-    ResponseBody(InputStream input, long expectedLength, Clock clock) {
+    ResponseBody(InputStream input, Clock clock) {
         this.input = input;
-        this.expectedLength = expectedLength;
         this.clock = clock;
         startNanos = clock.getMonotonicNanos();
     }
@@ -37,11 +30,6 @@ final class ResponseBody extends InputStream {
         if (clock.getMonotonicNanos() - startNanos > TimeUnit.SECONDS.toNanos(TIMEOUT_SECONDS)) {
             throw new IOException("the download did not finish within " + TIMEOUT_SECONDS + " s");
         }
-        int length = input.read(target, offset, maxLength);
-        if (length < 0 && receivedLength < expectedLength) {
-            throw new IOException("the response ended after " + receivedLength + " of " + expectedLength + " bytes");
-        }
-        receivedLength += Math.max(0, length);
-        return length;
+        return input.read(target, offset, maxLength);
     }
 }

@@ -7,7 +7,6 @@ import com.sun.net.httpserver.HttpServer;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import org.hopproof.net.KnownIssue;
 import org.hopproof.net.Polling;
 import org.hopproof.net.WallClock;
 import org.junit.jupiter.api.Test;
@@ -38,7 +37,6 @@ class AspaSourceAddressTest {
 
     /** A refused connection stands for the IPv4 address to which an IPv6-only machine has no route. */
     @Test
-    @KnownIssue
     void downloadsFromTheSecondAddressIfTheFirstFails() throws Exception {
         assertThat(runDownload("127.0.0.3 validator.example\n127.0.0.2 validator.example\n"))
                 .contains("recordCount=1");

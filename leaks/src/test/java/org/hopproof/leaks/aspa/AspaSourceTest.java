@@ -117,32 +117,29 @@ class AspaSourceTest {
     @Test
     void plainHttpIsAcceptedOnlyFromLoopbackUnlessAllowed() {
         for (String host : List.of("192.0.2.1", "[2001:db8::1]", "validator.example", "127.0.0.1.example")) {
-            assertThatThrownBy(() -> AspaSettings.of("HTTP://" + host + "/json"))
-                    .hasMessageContaining("plain HTTP");
-            assertThat(AspaSettings.of("https://" + host + "/json").refreshSeconds())
-                    .isEqualTo(300);
-            assertThat(new AspaSettings("http://" + host, null, null, true).refreshSeconds())
-                    .isEqualTo(300);
+            assertThatThrownBy(() -> AspaSettings.of("HTTP://" + host + "/json")).hasMessageContaining("plain HTTP");
+            assertThat(AspaSettings.of("https://" + host + "/json").refreshSeconds()).isEqualTo(300);
+            assertThat(new AspaSettings("http://" + host, null, null, true).refreshSeconds()).isEqualTo(300);
         }
         for (String host : List.of("127.0.0.2", "[::1]", "localhost")) {
-            assertThat(AspaSettings.of("http://" + host + ":8323/json").refreshSeconds())
-                    .isEqualTo(300);
+            assertThat(AspaSettings.of("http://" + host + ":8323/json").refreshSeconds()).isEqualTo(300);
         }
     }
 
-    @Test
-    void followsNoRedirectOverPlainHttp() throws Exception {
-        HttpServer validator = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
-        validator.createContext("/json", exchange -> {
-            exchange.getResponseHeaders().set("Location", "/absent");
+    /** The address 0.0.0.0 reaches the same server, and is no loopback address. */
+    @ParameterizedTest
+    @ValueSource(strings = {"127.0.0.1", "0.0.0.0"})
+    void followsARedirectOverPlainHttpOnlyToLoopback(String host) throws Exception {
+        HttpServer validator = startValidator(exchange -> {
+            int port = exchange.getLocalAddress().getPort();
+            exchange.getResponseHeaders().set("Location", "http://" + host + ":" + port + "/moved");
             exchange.sendResponseHeaders(302, -1);
             exchange.close();
         });
-        validator.start();
+        validator.createContext("/moved", exchange -> sendTagged(exchange, "{" + RECORDS + "}", Integer.MAX_VALUE));
         try (AspaSource source = startSource(formatUrl(validator))) {
-            assertThat(waitUntil(source::getStatus, status -> status.error() != null)
-                            .error())
-                    .contains("302");
+            AspaStatus status = waitUntil(source::getStatus, next -> next.error() != null || next.recordCount() > 0);
+            assertThat(status.toString()).contains(host.equals("0.0.0.0") ? "is plain HTTP" : "recordCount=1");
         } finally {
             validator.stop(0);
         }
@@ -232,8 +229,7 @@ class AspaSourceTest {
         assertThat(IntStream.of(1, 2, 3, 5, 6, 1000).mapToLong(count -> AspaSource.computeRetrySeconds(300, count)))
                 .containsExactly(10L, 20L, 40L, 160L, 300L, 300L);
         assertThat(AspaSettings.of("rpki.json").maxAgeSeconds()).isEqualTo(7200);
-        assertThat(new AspaSettings("rpki.json", 10_000, null, false).maxAgeSeconds())
-                .isEqualTo(20_000);
+        assertThat(new AspaSettings("rpki.json", 10_000, null, false).maxAgeSeconds()).isEqualTo(20_000);
     }
 
     private static HttpServer startValidator(HttpHandler handler) throws IOException {
