@@ -1,22 +1,25 @@
 package org.hopproof.cli;
 
+import org.hopproof.net.Polling;
+import java.util.stream.IntStream;
+import org.hopproof.verifier.VerifierSession;
+import org.hopproof.core.path.Role;
+import org.hopproof.core.path.Update;
+import org.hopproof.verifier.Verifier;
+import java.nio.file.attribute.PosixFilePermissions;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
-import org.hopproof.core.path.Role;
-import org.hopproof.core.path.Update;
 import org.hopproof.core.policy.Policy;
 import org.hopproof.daemon.warmup.PrivateFederation;
 import org.hopproof.http.api.ApiClient;
 import org.hopproof.net.Environment;
 import org.hopproof.net.Json;
-import org.hopproof.verifier.Verifier;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -100,8 +103,7 @@ class OperatorCommandsTest {
         verifier.getEventLoop()
                 .submit(() -> verifier.openSession((id, result) -> {}).announce(1, Update.of(Role.PROVIDER, 1)))
                 .syncUninterruptibly();
-        Path record =
-                Files.writeString(directory.resolve("aspa.json"), "{\"customer\": 4200000000, \"providers\": [4]}");
+        Path record = Files.writeString(directory.resolve("aspa.json"), "{\"customer\": 4200000000, \"providers\": [4]}");
 
         CommandOutput refusal =
                 CommandOutput.runCommand("policy", "import", record, "--profile", directory.resolve("operator.toml"));
@@ -114,6 +116,39 @@ class OperatorCommandsTest {
         assertThat(client.getPolicy()).isEqualTo(INITIAL);
 
         assertThat(runCommand(0, "policy remove --providers 1 --force")).contains("acknowledged at epoch 2");
+    }
+
+    /** AS77 and AS88 are no members. */
+    @Test
+    void undecidedRoutesAreListedByReasonWithTheNetworksWhoseAnswersTheyLack() throws IOException {
+        List<Update> routes = List.of(
+                Update.of(Role.PROVIDER, 1),
+                Update.of(Role.PROVIDER, 1, 77),
+                Update.of(Role.PROVIDER, 1, 77),
+                Update.of(Role.PROVIDER, 1, 77, 88),
+                Update.of(Role.PROVIDER, 1, 2));
+        Verifier verifier = federation.getDaemon().getHost().findNode(OWNER).getVerifier();
+        verifier.getEventLoop()
+                .submit(() -> {
+                    VerifierSession session = verifier.openSession((id, result) -> {});
+                    IntStream.range(0, routes.size()).forEach(index -> session.announce(index, routes.get(index)));
+                })
+                .syncUninterruptibly();
+
+        String text = Polling.waitUntil(
+                () -> runCommand(0, "routes --undecided"),
+                report -> report.contains("peering_unconfirmed") && report.contains("AS77: 2"));
+        assertThat(text)
+                .containsSubsequence(
+                        "4 of 5 watched routes are undecided",
+                        "no_commitment: 3 routes",
+                        "1 77  and 1 more routes on this path",
+                        "peering_unconfirmed: 1 routes",
+                        "AS77: 2 routes lack only its answers, of 3",
+                        "AS88: 0 routes lack only its answers, of 1");
+        assertThat(runCommand(0, "routes --undecided --limit 1 --json"))
+                .contains("\"non_members\":[{\"asn\":77,\"decided_route_count\":2,\"route_count\":3}]");
+        assertThat(runCommand(2, "routes --undecided --leaker 1")).contains("only to --leaks");
     }
 
     @Test

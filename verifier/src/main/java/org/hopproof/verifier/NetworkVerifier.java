@@ -1,5 +1,6 @@
 package org.hopproof.verifier;
 
+import org.hopproof.verifier.watch.UndecidedScan;
 import io.netty.channel.EventLoop;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -133,6 +134,12 @@ public final class NetworkVerifier implements Verifier, WatchedTable {
                     sums.forEach((key, count) -> result.add(new NeighborCount(key.neighbor(), key.role(), count)));
                     return result;
                 });
+    }
+
+    @Override
+    public CompletableFuture<Long> scanUndecidedPaths(UndecidedListener listener) {
+        return visitTables((table, watcher) -> new UndecidedScan(table, watcher, listener).start())
+                .thenApply(routeCounts -> routeCounts.stream().mapToLong(Long::longValue).sum());
     }
 
     @Override

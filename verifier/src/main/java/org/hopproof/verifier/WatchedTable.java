@@ -65,6 +65,13 @@ public interface WatchedTable {
         default void onMalformedRoute(RouteReport route) {}
     }
 
+    /** Called on the event loops of the sessions, so from several threads at once. It must not block. */
+    @FunctionalInterface
+    interface UndecidedListener {
+        /** {@code route} is one of the path's {@code routeCount} routes. It and {@code result} are reused after the call. */
+        void onUndecidedPath(Update route, long routeCount, Result result);
+    }
+
     void addListener(Listener listener);
 
     void removeListener(Listener listener);
@@ -85,6 +92,9 @@ public interface WatchedTable {
     CompletableFuture<Update> attachLeakTokens(long sessionId, long routeId, Update update);
 
     CompletableFuture<List<NeighborCount>> countRoutesByNeighbor();
+
+    /** Reports each path that is neither Valid nor Invalid, and then completes with the number of all watched routes. */
+    CompletableFuture<Long> scanUndecidedPaths(UndecidedListener listener);
 
     /** Returns up to 1,000 hops that were blocked in the last ten minutes and are still unanswered, oldest first. */
     List<BlockedHop> listBlockedHops();

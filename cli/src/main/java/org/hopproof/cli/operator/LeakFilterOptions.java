@@ -1,5 +1,6 @@
 package org.hopproof.cli.operator;
 
+import java.util.function.BiConsumer;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -48,6 +49,19 @@ final class LeakFilterOptions {
 
     static String formatParameter(String name, @Nullable String value) {
         return value == null ? "" : "&" + name + "=" + URLEncoder.encode(value, UTF_8);
+    }
+
+    /** Prints the one response of {@code path}, which takes the limit and no filter. */
+    void printReport(String path, BiConsumer<JsonNode, PrintWriter> textPrinter) throws IOException {
+        if (incident != null || leaker != null || neighbor != null || prefix != null) {
+            throw new BadInputException("--incident, --leaker, --neighbor and --prefix apply only to --leaks");
+        }
+        JsonNode report = createClient().get(limit == Long.MAX_VALUE ? path : path + "?limit=" + limit, JsonNode.class);
+        if (isJson) {
+            spec.commandLine().getOut().println(report);
+        } else {
+            textPrinter.accept(report, spec.commandLine().getOut());
+        }
     }
 
     /**

@@ -1,5 +1,6 @@
 package org.hopproof.cli.operator;
 
+import picocli.CommandLine.ArgGroup;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.util.concurrent.Callable;
@@ -12,7 +13,7 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
 
 /** The {@code routes} command. */
-@Command(name = "routes", description = "Lists the routes of this network's routers that have a proven or held leak.")
+@Command(name = "routes", description = "Lists the routes of this network's routers that leak or are undecided.")
 public final class RoutesCommand implements Callable<Integer> {
     @Spec
     private CommandSpec spec;
@@ -20,12 +21,27 @@ public final class RoutesCommand implements Callable<Integer> {
     @Mixin
     private LeakFilterOptions filter;
 
-    @Option(names = "--leaks", required = true, description = "Selects the leaking routes; no others are listed.")
-    @SuppressWarnings("UnusedVariable")
-    private boolean isLeaksOnly;
+    @ArgGroup(multiplicity = "1")
+    private Selection selection;
+
+    static final class Selection {
+        @Option(names = "--leaks", description = "Lists the routes that have a proven or held leak.")
+        @SuppressWarnings("UnusedVariable")
+        private boolean isLeaks;
+
+        @Option(
+                names = "--undecided",
+                description = "Counts the routes that are neither valid nor invalid by reason, with up to --limit paths"
+                        + " of each (default: 10), and names the networks whose joining would decide the most.")
+        private boolean isUndecided;
+    }
 
     @Override
     public Integer call() throws IOException {
+        if (selection.isUndecided) {
+            filter.printReport("undecided", UndecidedText::printReport);
+            return ExitCode.OK;
+        }
         filter.printEntries(
                 "leaks?limit=5000",
                 "routes",

@@ -38,6 +38,7 @@ public final class HttpServer implements AutoCloseable {
         new LeakEndpoints(services.leaks(), services.enforcement()).addTo(dispatcher);
         new StatusEndpoints(host, services, new PolicyMonitor(host, services), eventLoops, security.isTlsOnly())
                 .addTo(dispatcher);
+        dispatcher.addEndpoint(UndecidedRoutes.createEndpoint(host));
         BudgetEndpoints.createEndpoints().forEach(dispatcher::addEndpoint);
         CommitmentEndpoints.createEndpoints().forEach(dispatcher::addEndpoint);
         new EnforcementEndpoints(host, services.enforcement(), services.leaks())

@@ -18,14 +18,14 @@ final class ResultAdvice {
     private ResultAdvice() {}
 
     /** One end of an unproven hop that gave no answer about the other. */
-    private record MissingAnswer(int asn, int subject) {}
+    record MissingAnswer(int asn, int subject) {}
 
     /**
      * Writes {@code unanswered}, the other members that could have answered, {@code non_members} and {@code advice}.
      */
     static void writeFields(JsonGenerator generator, Result result, int verifierAsn, Directory directory)
             throws IOException {
-        List<MissingAnswer> missing = result.reason == Reason.STALE_LOG ? List.of() : findMissingAnswers(result);
+        List<MissingAnswer> missing = findMissingAnswers(result);
         writeAsns(
                 generator,
                 "unanswered",
@@ -34,7 +34,11 @@ final class ResultAdvice {
         generator.writeStringField("advice", findAdvice(result));
     }
 
-    private static List<MissingAnswer> findMissingAnswers(Result result) {
+    /** Returns none under a stale log, with which the node asks nobody. */
+    static List<MissingAnswer> findMissingAnswers(Result result) {
+        if (result.reason == Reason.STALE_LOG) {
+            return List.of();
+        }
         List<MissingAnswer> missing = new ArrayList<>();
         for (int hop = 0; hop < result.hopCount; hop++) {
             if (result.getHopType(hop) == HopType.UNPROVEN && result.getSenderAnswer(hop) == Answer.NONE) {
@@ -54,7 +58,7 @@ final class ResultAdvice {
                 && subjectIndex < directory.getLeafCount(directory.findIndex(end.asn()));
     }
 
-    private static boolean hasCommitment(Directory directory, int asn) {
+    static boolean hasCommitment(Directory directory, int asn) {
         int index = directory.findIndex(asn);
         return index >= 0 && directory.getEpoch(index) > 0;
     }

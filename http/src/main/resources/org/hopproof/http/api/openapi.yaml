@@ -134,6 +134,46 @@ paths:
                   routes: {type: array, items: {$ref: "#/components/schemas/LeakedRoute"}}
                   next_cursor: {type: string, nullable: true}
         default: {$ref: "#/components/responses/Error"}
+  /v1/networks/{asn}/undecided:
+    parameters: [$ref: "#/components/parameters/Asn"]
+    get:
+      operationId: listUndecidedRoutes
+      summary: The watched routes that are neither valid nor invalid, by reason, and the non-members whose answers they lack
+      parameters:
+        - {name: limit, in: query, description: The most paths of each reason and the most non-members, schema: {type: integer, minimum: 0, maximum: 5000, default: 10}}
+      responses:
+        "200":
+          description: Both lists are in descending order of their counts
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [watched_route_count, undecided_route_count, reasons, non_members]
+                properties:
+                  watched_route_count: {type: integer, format: int64}
+                  undecided_route_count: {type: integer, format: int64}
+                  reasons:
+                    type: array
+                    items:
+                      type: object
+                      properties:
+                        reason: {type: string}
+                        route_count: {type: integer, format: int64}
+                        paths:
+                          type: array
+                          items:
+                            allOf:
+                              - $ref: "#/components/schemas/Update"
+                              - {type: object, properties: {route_count: {type: integer, format: int64}, leak_proven: {type: boolean}}}
+                  non_members:
+                    type: array
+                    items:
+                      type: object
+                      properties:
+                        asn: {$ref: "#/components/schemas/Asn"}
+                        decided_route_count: {type: integer, format: int64, description: The routes that lack no other network's answer}
+                        route_count: {type: integer, format: int64, description: The routes with an unproven hop that lacks its answer}
+        default: {$ref: "#/components/responses/Error"}
   /v1/networks/{asn}/incidents:
     parameters: [$ref: "#/components/parameters/Asn"]
     get:
