@@ -1,25 +1,25 @@
 package org.hopproof.cli;
 
-import org.hopproof.net.Polling;
-import java.util.stream.IntStream;
-import org.hopproof.verifier.VerifierSession;
-import org.hopproof.core.path.Role;
-import org.hopproof.core.path.Update;
-import org.hopproof.verifier.Verifier;
-import java.nio.file.attribute.PosixFilePermissions;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+import org.hopproof.core.path.Role;
+import org.hopproof.core.path.Update;
 import org.hopproof.core.policy.Policy;
 import org.hopproof.daemon.warmup.PrivateFederation;
 import org.hopproof.http.api.ApiClient;
 import org.hopproof.net.Environment;
 import org.hopproof.net.Json;
+import org.hopproof.net.Polling;
+import org.hopproof.verifier.Verifier;
+import org.hopproof.verifier.VerifierSession;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -103,7 +103,8 @@ class OperatorCommandsTest {
         verifier.getEventLoop()
                 .submit(() -> verifier.openSession((id, result) -> {}).announce(1, Update.of(Role.PROVIDER, 1)))
                 .syncUninterruptibly();
-        Path record = Files.writeString(directory.resolve("aspa.json"), "{\"customer\": 4200000000, \"providers\": [4]}");
+        Path record =
+                Files.writeString(directory.resolve("aspa.json"), "{\"customer\": 4200000000, \"providers\": [4]}");
 
         CommandOutput refusal =
                 CommandOutput.runCommand("policy", "import", record, "--profile", directory.resolve("operator.toml"));

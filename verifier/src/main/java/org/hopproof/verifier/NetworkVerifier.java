@@ -1,6 +1,5 @@
 package org.hopproof.verifier;
 
-import org.hopproof.verifier.watch.UndecidedScan;
 import io.netty.channel.EventLoop;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -29,6 +28,7 @@ import org.hopproof.verifier.watch.NeighborScan;
 import org.hopproof.verifier.watch.NeighborScan.NeighborRole;
 import org.hopproof.verifier.watch.PolicyPreview;
 import org.hopproof.verifier.watch.RouteTable;
+import org.hopproof.verifier.watch.UndecidedScan;
 import org.hopproof.verifier.watch.WatchScheduler;
 import org.jspecify.annotations.Nullable;
 
@@ -139,7 +139,8 @@ public final class NetworkVerifier implements Verifier, WatchedTable {
     @Override
     public CompletableFuture<Long> scanUndecidedPaths(UndecidedListener listener) {
         return visitTables((table, watcher) -> new UndecidedScan(table, watcher, listener).start())
-                .thenApply(routeCounts -> routeCounts.stream().mapToLong(Long::longValue).sum());
+                .thenApply(routeCounts ->
+                        routeCounts.stream().mapToLong(Long::longValue).sum());
     }
 
     @Override

@@ -1,12 +1,12 @@
 package org.hopproof.cli.operator;
 
-import java.util.function.BiConsumer;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.net.URLEncoder;
+import java.util.function.BiConsumer;
 import java.util.function.Function;
 import org.hopproof.cli.TargetOptions;
 import org.hopproof.core.BadInputException;

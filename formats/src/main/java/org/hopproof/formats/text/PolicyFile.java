@@ -16,7 +16,7 @@ import org.hopproof.net.Json;
 public final class PolicyFile {
     private static final int FORMAT_VERSION = 1;
     private static final int MAX_ASNS_PER_LINE = 8;
-    private static final Pattern COMMENT_LINE = Pattern.compile("(?m)^\\h*(?:#|//).*");
+    private static final Pattern COMMENT_LINE = Pattern.compile("(?m)^\\h*(?:#|//|```).*");
 
     /** An object, or an array unless it is the header of a TOML table, after an optional block comment. */
     private static final Pattern JSON_START = Pattern.compile("(?s)\\s*+(?:/\\*.*?\\*/\\s*+)*+(?:\\{|\\[\\s*+[{/#])");

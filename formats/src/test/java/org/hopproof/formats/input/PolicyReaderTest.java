@@ -64,6 +64,7 @@ class PolicyReaderTest {
             strings = {
                 "providers\u00A0= [8]",
                 "// title\nproviders = [8]",
+                "```toml\nproviders = [8]\n```",
                 "// title\n{\"asn\": 7, \"providers\": [8]} // own",
                 "/* title\n */\n[ // networks\n {\"asn\": 7, \"providers\": [8 /* transit */]}]",
                 "# networks\n{\"asn\": 6, \"providers\": [9]}\n  # own\n{\"asn\": 7, \"providers\": [8]}",

@@ -1,26 +1,14 @@
 package org.hopproof.leaks.aspa;
 
-import org.apache.hc.core5.http.protocol.HttpContext;
-import org.apache.hc.core5.http.HttpException;
-import org.apache.hc.core5.http.HttpResponse;
-import org.apache.hc.core5.http.HttpRequest;
-import org.apache.hc.core5.http.HttpStatus;
-import org.apache.hc.core5.http.ClassicHttpResponse;
-import org.apache.hc.client5.http.utils.DateUtils;
-import org.apache.hc.client5.http.impl.DefaultRedirectStrategy;
-import org.apache.hc.client5.http.impl.classic.CloseableHttpClient;
-import org.apache.hc.client5.http.classic.methods.HttpGet;
-import org.hopproof.leaks.OutboundHttp;
-import java.time.Duration;
-import java.net.URI;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.io.InputStream;
-import java.net.HttpURLConnection;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -32,10 +20,21 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import org.apache.hc.client5.http.classic.methods.HttpGet;
+import org.apache.hc.client5.http.impl.DefaultRedirectStrategy;
+import org.apache.hc.client5.http.impl.classic.CloseableHttpClient;
+import org.apache.hc.client5.http.utils.DateUtils;
+import org.apache.hc.core5.http.ClassicHttpResponse;
+import org.apache.hc.core5.http.HttpException;
+import org.apache.hc.core5.http.HttpRequest;
+import org.apache.hc.core5.http.HttpResponse;
+import org.apache.hc.core5.http.HttpStatus;
+import org.apache.hc.core5.http.protocol.HttpContext;
 import org.hopproof.core.BadInputException;
 import org.hopproof.core.policy.AspaRecords;
 import org.hopproof.formats.input.TextLines;
 import org.hopproof.formats.text.AspaJson;
+import org.hopproof.leaks.OutboundHttp;
 import org.hopproof.net.Clock;
 import org.hopproof.net.HttpUrls;
 import org.hopproof.net.TaskGuard;
@@ -69,7 +68,8 @@ public final class AspaSource implements AutoCloseable {
     /** Applies the rule for the configured URL to each that a validator redirects to. */
     private final class CheckedRedirects extends DefaultRedirectStrategy {
         @Override
-        public URI getLocationURI(HttpRequest request, HttpResponse response, HttpContext context) throws HttpException {
+        public URI getLocationURI(HttpRequest request, HttpResponse response, HttpContext context)
+                throws HttpException {
             URI location = super.getLocationURI(request, response, context);
             AspaSettings.checkUrl("the redirect of source", location.toString(), settings.allowPlainHttp());
             return location;
@@ -174,8 +174,8 @@ public final class AspaSource implements AutoCloseable {
         }
         // Closing the client aborts the connection. Closing the response would read the rest of its body.
         try (CloseableHttpClient client = OutboundHttp.createBuilder(TIMEOUT)
-                        .setRedirectStrategy(new CheckedRedirects())
-                        .build()) {
+                .setRedirectStrategy(new CheckedRedirects())
+                .build()) {
             ClassicHttpResponse response = client.executeOpen(null, request, null);
             if (response.getCode() == HttpStatus.SC_OK) {
                 lastDownload = readDownload(response);
@@ -211,7 +211,9 @@ public final class AspaSource implements AutoCloseable {
         Instant modified = DateUtils.parseStandardDate(response, "Last-Modified");
         // The document can change again within the second of its modification.
         if (modified != null && !modified.equals(DateUtils.parseStandardDate(response, "Date"))) {
-            conditions.put("If-Modified-Since", response.getFirstHeader("Last-Modified").getValue());
+            conditions.put(
+                    "If-Modified-Since",
+                    response.getFirstHeader("Last-Modified").getValue());
         }
         InputStream body = new ResponseBody(response.getEntity().getContent(), clock);
         AspaJson.Document document = AspaJson.findDocument(TextLines.createReader(body));

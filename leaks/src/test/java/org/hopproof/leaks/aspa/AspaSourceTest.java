@@ -117,12 +117,16 @@ class AspaSourceTest {
     @Test
     void plainHttpIsAcceptedOnlyFromLoopbackUnlessAllowed() {
         for (String host : List.of("192.0.2.1", "[2001:db8::1]", "validator.example", "127.0.0.1.example")) {
-            assertThatThrownBy(() -> AspaSettings.of("HTTP://" + host + "/json")).hasMessageContaining("plain HTTP");
-            assertThat(AspaSettings.of("https://" + host + "/json").refreshSeconds()).isEqualTo(300);
-            assertThat(new AspaSettings("http://" + host, null, null, true).refreshSeconds()).isEqualTo(300);
+            assertThatThrownBy(() -> AspaSettings.of("HTTP://" + host + "/json"))
+                    .hasMessageContaining("plain HTTP");
+            assertThat(AspaSettings.of("https://" + host + "/json").refreshSeconds())
+                    .isEqualTo(300);
+            assertThat(new AspaSettings("http://" + host, null, null, true).refreshSeconds())
+                    .isEqualTo(300);
         }
         for (String host : List.of("127.0.0.2", "[::1]", "localhost")) {
-            assertThat(AspaSettings.of("http://" + host + ":8323/json").refreshSeconds()).isEqualTo(300);
+            assertThat(AspaSettings.of("http://" + host + ":8323/json").refreshSeconds())
+                    .isEqualTo(300);
         }
     }
 
@@ -229,7 +233,8 @@ class AspaSourceTest {
         assertThat(IntStream.of(1, 2, 3, 5, 6, 1000).mapToLong(count -> AspaSource.computeRetrySeconds(300, count)))
                 .containsExactly(10L, 20L, 40L, 160L, 300L, 300L);
         assertThat(AspaSettings.of("rpki.json").maxAgeSeconds()).isEqualTo(7200);
-        assertThat(new AspaSettings("rpki.json", 10_000, null, false).maxAgeSeconds()).isEqualTo(20_000);
+        assertThat(new AspaSettings("rpki.json", 10_000, null, false).maxAgeSeconds())
+                .isEqualTo(20_000);
     }
 
     private static HttpServer startValidator(HttpHandler handler) throws IOException {

@@ -4,11 +4,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.hopproof.core.path.NormalizedPath;
 import org.hopproof.core.path.Update;
-import org.hopproof.core.policy.Policy;
 import org.hopproof.core.verdict.Result;
-import org.hopproof.core.verdict.Verdict;
 import org.hopproof.verifier.evaluation.Evaluation;
-import org.hopproof.verifier.evaluation.OwnPolicy;
 import org.hopproof.verifier.evaluation.PathSource;
 import org.hopproof.verifier.path.PathStore;
 
