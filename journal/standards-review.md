@@ -26,7 +26,7 @@ A collector's peers send it full tables, and `verify --as` read them as sent to 
 | By a majority of listed peers | A large transit network is the neighbor of many of a collector's peers |
 | **The verifier's if the policy lists all its peers** | Chosen. It errs toward no accusation, and says so on standard error |
 
-The text forms have no list of peers, so they are an observer's unless `--role policy` is given. An observer's path has no check of its first AS, since collectors also peer with route servers.
+The text forms have no list of peers, so they are an observer's unless `--role policy` is given. My first version also dropped the check of the first AS for them, as `--role observer` does. An earlier bug's script caught that: a path without its collector's peer was `valid` again.
 
 ## No fix
 

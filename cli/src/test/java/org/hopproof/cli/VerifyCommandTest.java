@@ -155,12 +155,13 @@ class VerifyCommandTest {
     void requiresTheFirstAsToBeThePeerUnlessThatIsARouteServer() throws IOException {
         Path input =
                 writeFile("BGP4MP|1|A|198.51.100.1|9|192.0.2.0/24|3 4|IGP\nBGP4MP|1|W|198.51.100.1|9|10.0.0.0/8\n");
-        CommandOutput refused = runVerify("--input", input, "--role", "policy");
+        CommandOutput refused = runVerify("--input", input);
         assertThat(refused.out()).contains("192.0.2.0/24 3 4: refused", "the neighbor is AS9");
         assertThat(refused.err()).contains("skipped withdrawals: 1");
         assertThat(runVerify("--input", input, "--role", "policy", "--route-server", "9")
                         .out())
                 .contains("[role: route_server]");
+        assertThat(runVerify("--input", input, "--route-server", "9").out()).contains("valid", "[role: observer]");
         assertThat(runVerify("--input", input, "--role", "observer").out()).contains("[role: observer]");
     }
 

@@ -89,14 +89,13 @@ public final class InputRecord {
 
     /**
      * Gives the update {@code defaultRole} and the neighbor {@link #peerAsn}, unless it states its own. The peer counts only
-     * if the route is the verifier's own and came over eBGP.
+     * if the route came over eBGP, and not under a requested or stated role of observer.
      *
      * @param defaultRole null selects {@link Role#OBSERVER} for a route that {@link #isObserved}
      */
     public void resolveSession(int verifierAsn, @Nullable Role defaultRole) {
-        if (defaultRole == null && isObserved(verifierAsn)) {
-            update.role = Role.OBSERVER;
-        } else if (defaultRole != null && update.role == Role.UNSPECIFIED) {
+        boolean isObserved = defaultRole == null && isObserved(verifierAsn);
+        if (defaultRole != null && update.role == Role.UNSPECIFIED) {
             update.role = defaultRole;
         }
         if (update.neighborAsn == 0
@@ -104,6 +103,9 @@ public final class InputRecord {
                 && peerAsn != RouteDecoder.AS_TRANS
                 && update.role != Role.OBSERVER) {
             update.neighborAsn = peerAsn;
+        }
+        if (isObserved) {
+            update.role = Role.OBSERVER;
         }
     }
 

@@ -179,7 +179,7 @@ class HttpVerdictTest extends HttpTestBase {
     }
 
     @Test
-    void collectorsRecordIsAnObserversAndItsFirstAsIsCheckedUnderAnotherRole() throws Exception {
+    void collectorsRecordIsAnObserversAndItsFirstAsIsChecked() throws Exception {
         String dumpLine = "BGP4MP|1|A|198.51.100.1|64501|192.0.2.0/24|64502|IGP";
         String jsonLine = "{\"peer_asn\": 64501, \"as_path\": [64502]}";
         for (String line : List.of(dumpLine, jsonLine)) {
@@ -187,8 +187,9 @@ class HttpVerdictTest extends HttpTestBase {
                 assertThat(fixture.sendAsOperator("POST", path + "role=policy", line)
                                 .body())
                         .contains("the neighbor is AS64501");
+                assertThat(fixture.sendAsOperator("POST", path, line).body()).contains("the neighbor is AS64501");
                 // An observer's path of one AS has no hop.
-                assertThat(fixture.sendAsOperator("POST", path, line).body()).contains("\"hops\":[]");
+                assertThat(fixture.sendAsOperator("POST", path, line.replace("64501", "64502")).body()).contains("\"hops\":[]");
             }
             for (String role : List.of("observer", "route_server")) {
                 assertThat(fixture.sendAsOperator("POST", "verify?role=" + role, line)
