@@ -1,11 +1,23 @@
 package org.hopproof.leaks;
 
+import org.apache.hc.core5.http.io.entity.ByteArrayEntity;
+import org.apache.hc.core5.http.ContentType;
+import org.apache.hc.core5.http.HttpResponse;
+import org.apache.hc.core5.http.Header;
+import org.apache.hc.client5.http.impl.classic.CloseableHttpClient;
+import org.apache.hc.client5.http.classic.methods.HttpPost;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import javax.net.ssl.SSLHandshakeException;
+import java.util.concurrent.ThreadFactory;
+import java.util.concurrent.CompletableFuture;
+import java.io.IOException;
+import static java.util.Objects.requireNonNull;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.netty.handler.codec.DateFormatter;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
-import java.net.http.HttpResponse;
 import java.time.Duration;
 import java.util.Date;
 import java.util.LinkedHashSet;
@@ -31,6 +43,7 @@ final class Webhook {
     static final int MAX_ATTEMPT_COUNT = 8;
 
     private static final Logger LOG = LoggerFactory.getLogger(Webhook.class);
+    private static final ThreadFactory THREADS = new DefaultThreadFactory("webhook", true);
     private static final Duration TIMEOUT = Duration.ofSeconds(10);
     private static final Duration MAX_RETRY_AFTER = Duration.ofHours(1);
     private static final Set<Integer> RETRYABLE_CLIENT_STATUSES = Set.of(408, 429);
@@ -38,10 +51,6 @@ final class Webhook {
     /** @param retryAfterMillis 0 if the receiver asked for no delay */
     private record Failure(String message, boolean isRetryable, long retryAfterMillis) {}
 
-    private final HttpClient client = HttpClient.newBuilder()
-            .version(HttpClient.Version.HTTP_1_1)
-            .connectTimeout(TIMEOUT)
-            .build();
     private final URI url;
     private final ScheduledExecutorService executor;
     private final Duration firstRetryDelay;
@@ -82,31 +91,43 @@ final class Webhook {
 
     private void sendAttempt(Notification notification, int attemptNumber) {
         ObjectNode body = createBody(notification);
-        HttpRequest request = HttpRequest.newBuilder(url)
-                .timeout(TIMEOUT)
-                .header("Content-Type", "application/json")
-                .header("Idempotency-Key", body.path("key").asText())
-                .POST(HttpRequest.BodyPublishers.ofString(body.toString()))
-                .build();
-        client.sendAsync(request, HttpResponse.BodyHandlers.discarding())
+        HttpPost request = new HttpPost(url);
+        request.setHeader("Idempotency-Key", body.path("key").asText());
+        request.setEntity(new ByteArrayEntity(body.toString().getBytes(UTF_8), ContentType.create("application/json")));
+        CompletableFuture.<@Nullable Failure>supplyAsync(() -> sendRequest(request), task -> THREADS.newThread(task).start())
+                // A receiver that keeps sending its header never trips the timeout of a read.
                 .orTimeout(2 * TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
-                .handle(Webhook::classifyFailure)
+                .exceptionally(error -> {
+                    request.cancel();
+                    return describeError(error instanceof CompletionException ? requireNonNull(error.getCause()) : error);
+                })
                 .thenAcceptAsync(failure -> finishAttempt(notification, attemptNumber, failure), executor);
     }
 
-    private static @Nullable Failure classifyFailure(HttpResponse<Void> response, @Nullable Throwable error) {
-        if (error != null) {
-            return new Failure(
-                    String.valueOf(error instanceof CompletionException ? error.getCause() : error), true, 0);
+    private static @Nullable Failure sendRequest(HttpPost request) {
+        // Closing the client aborts the connection, so the body is never read.
+        try (CloseableHttpClient client = OutboundHttp.createBuilder(TIMEOUT).disableRedirectHandling().build()) {
+            return classifyResponse(client.executeOpen(null, request, null));
+        } catch (IOException e) {
+            return describeError(e);
         }
-        int status = response.statusCode();
+    }
+
+    /** The client's own messages quote the URL's host, and the URL is a secret. */
+    private static Failure describeError(Throwable error) {
+        return new Failure(error instanceof SSLHandshakeException ? error.toString() : error.getClass().getSimpleName(), true, 0);
+    }
+
+    private static @Nullable Failure classifyResponse(HttpResponse response) {
+        int status = response.getCode();
         if (status / 100 == 2) {
             return null;
         }
+        Header retryAfter = response.getFirstHeader("Retry-After");
         return new Failure(
                 "HTTP status " + status,
                 status >= 500 || RETRYABLE_CLIENT_STATUSES.contains(status),
-                parseRetryAfter(response.headers().firstValue("Retry-After").orElse(""), System.currentTimeMillis()));
+                parseRetryAfter(retryAfter == null ? "" : retryAfter.getValue(), System.currentTimeMillis()));
     }
 
     /** Returns the milliseconds that {@code header} asks for, as seconds or as a date; 0 if it is malformed. */
