@@ -11,7 +11,7 @@ and read the providers off the answers that still come. That breaks G3 and P5. I
 | | Wrong guesses answered | Providers found after the querier's limit |
 |---|---|---|
 | 0.4.0's budget | 15 of 2,394 | 5 of 5 |
-| Without the exemption | SWEEP_NEW |
+| Without the exemption (the run drew another stub) | 29 of 2,396 | 0 of 2 |
 
 ## Options
 

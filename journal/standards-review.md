@@ -12,6 +12,7 @@ A model compared 0.4.0 with the ASPA verification draft (-35), ASRA (-03), 8210b
 | `aspa.source` could be plain HTTP to any machine | Refused, also as a redirect. `allow_plain_http` remains for a protected link, since a validator's HTTPS often has a private CA |
 | `policy suggest > FILE` had the shell's umask | The commands that print a policy or the operator's credential set mode 0600 on a redirected output. An `--output` option would have left the default as it was |
 | A JSON array of policies was "truncated", and a `//` comment a TOML error | One reader takes lines, arrays and comments |
+| An incident's proofs were gone once a cited network had committed again | The node saves them when the incident starts, one route at a time. It does so for networks with a BGP or BMP router, since a stream client can ask for evidence itself |
 | The manual lacked ASN migration and mixed relationships | Added |
 
 ## Whose route is it?
@@ -40,4 +41,4 @@ The text forms have no list of peers, so they are an observer's unless `--role p
 | Tokens reach collectors, and never expire | A route server or any customer can pass routes to a collector, and a published token opens only a link that the same route publishes. An automatic rotation would end the tokens in routers that nobody has reloaded |
 | `tokens export` and `status --metrics-credential` keep the umask when redirected | BIRD and Prometheus read those files as other users, so mode 0600 would break them at their next reload. `--output` gives 0600 |
 
-**Left open:** the node keeps no proofs of earlier epochs, and backups omit `incidents.db`. A fix exists: fetch one route's evidence when an incident opens, and store it with the incident.
+**Left open:** backups omit `incidents.db` and `evidence/`. They hold nothing that a verdict needs, and can be copied while the node is stopped.

@@ -20,3 +20,4 @@ Rejected: listing a neighbor as both provider and peer. The commitment has one l
 ## Public records of new members
 
 A public ASPA record stopped counting at its network's admission, so joining removed protection until the first commitment, which may be days later. It now counts while the directory shows no epoch, also after a revocation.
+That reverses the expectation of the script behind [an earlier bug](bug-aspa-record-of-new-member.md), whose test now waits for the first commitment.

@@ -17,7 +17,9 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
+import java.util.function.IntFunction;
 import java.util.function.Supplier;
+import org.hopproof.core.path.Asn;
 import org.hopproof.core.path.Update;
 import org.hopproof.net.Clock;
 import org.hopproof.net.HttpUrls;
@@ -85,6 +87,11 @@ public final class LeakTracker implements AutoCloseable {
     private final IncidentTable incidents;
     private final @Nullable Webhook webhook;
     private final long lastRestoredId;
+    private final EvidenceArchive evidence;
+
+    /** The networks whose evidence is saved, by ASN. */
+    private volatile IntFunction<@Nullable Node> archivedNodes = asn -> null;
+
     private @Nullable IncidentStore store;
     private boolean isSliceScheduled;
     private volatile long startedIncidentCount;
@@ -104,6 +111,9 @@ public final class LeakTracker implements AutoCloseable {
                         .getWatchedTable()
                         .repeatLeakReports(sessionId, routeIds),
                 ClientMonitor.create(host, routers));
+        // A stream client can request a route's evidence when it gets the result. A BGP or BMP router cannot.
+        tracker.archivedNodes = asn ->
+                routers.get().stream().anyMatch(router -> router.asn() == Asn.toLong(asn)) ? host.findNode(asn) : null;
         for (Node node : host.getNodes()) {
             node.getWatchedTable().setHoldDuration(Duration.ofSeconds(settings.rejectionHoldSeconds()));
             node.getWatchedTable().addListener(tracker.createListener(node.getAsn()));
@@ -136,6 +146,7 @@ public final class LeakTracker implements AutoCloseable {
                         executor,
                         limits.firstRetryDelay(),
                         incidents.changedIncidents::add);
+        evidence = new EvidenceArchive(dataDirectory, this);
         restoreHistory(dataDirectory);
         lastRestoredId = incidents.getLastId();
         BooleanSupplier hasCapacity = () -> limits.getFreeBytes(usedBytes.get()) > 0;
@@ -206,7 +217,14 @@ public final class LeakTracker implements AutoCloseable {
             incidents.routeLock.unlock();
         }
         // Before anything reports a new incident, so that a crash neither loses it nor gives its id to another.
-        saveIncidents(incidents.takeStartedIncidents());
+        List<Incident> started = incidents.takeStartedIncidents();
+        saveIncidents(started);
+        for (Incident incident : started) {
+            Node node = archivedNodes.apply(incident.link.verifier());
+            if (node != null) {
+                evidence.saveEvidence(node, incident.createReport());
+            }
+        }
         changedIndexes.forEach(LeakIndex::publishCounts);
         startedIncidentCount = incidents.getLastId() - lastRestoredId;
         events.notifySubscribers();
@@ -232,6 +250,7 @@ public final class LeakTracker implements AutoCloseable {
             incidents.evictedIncidents.forEach(webhook::dropIncident);
         }
         incidents.newNotifications.clear();
+        incidents.evictedIncidents.forEach(evidence::deleteEvidence);
         incidents.evictedIncidents.clear();
     }
 
@@ -301,6 +320,15 @@ public final class LeakTracker implements AutoCloseable {
                 : node.getWatchedTable().attachLeakTokens(key.sessionId(), key.routeId(), update);
     }
 
+    boolean isListed(int asn, Update update) {
+        return incidents.findRoute(asn, update) != null;
+    }
+
+    /** Returns the result with proofs that was saved when {@code incident} started, as one line of JSON, or null. */
+    public byte @Nullable [] findEvidence(IncidentReport incident) throws IOException {
+        return evidence.findEvidence(incident);
+    }
+
     public LeakEventLog getEvents() {
         return events;
     }
@@ -330,6 +358,7 @@ public final class LeakTracker implements AutoCloseable {
         if (!executor.isShutdown()) {
             CompletableFuture.runAsync(saveAndStop, executor).join();
         }
+        evidence.close();
     }
 
     private void closeStore() {

@@ -1,33 +1,32 @@
 package org.hopproof.leaks;
 
-import org.apache.hc.core5.http.io.entity.ByteArrayEntity;
-import org.apache.hc.core5.http.ContentType;
-import org.apache.hc.core5.http.HttpResponse;
-import org.apache.hc.core5.http.Header;
-import org.apache.hc.client5.http.impl.classic.CloseableHttpClient;
-import org.apache.hc.client5.http.classic.methods.HttpPost;
-import io.netty.util.concurrent.DefaultThreadFactory;
-import javax.net.ssl.SSLHandshakeException;
-import java.util.concurrent.ThreadFactory;
-import java.util.concurrent.CompletableFuture;
-import java.io.IOException;
-import static java.util.Objects.requireNonNull;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.netty.handler.codec.DateFormatter;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.io.IOException;
 import java.net.URI;
-import java.net.http.HttpClient;
-import java.net.http.HttpRequest;
 import java.time.Duration;
 import java.util.Date;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import javax.net.ssl.SSLHandshakeException;
+import org.apache.hc.client5.http.classic.methods.HttpPost;
+import org.apache.hc.client5.http.impl.classic.CloseableHttpClient;
+import org.apache.hc.core5.http.ContentType;
+import org.apache.hc.core5.http.Header;
+import org.apache.hc.core5.http.HttpResponse;
+import org.apache.hc.core5.http.io.entity.ByteArrayEntity;
 import org.hopproof.core.Labels;
 import org.hopproof.net.Json;
 import org.jspecify.annotations.Nullable;
@@ -94,19 +93,23 @@ final class Webhook {
         HttpPost request = new HttpPost(url);
         request.setHeader("Idempotency-Key", body.path("key").asText());
         request.setEntity(new ByteArrayEntity(body.toString().getBytes(UTF_8), ContentType.create("application/json")));
-        CompletableFuture.<@Nullable Failure>supplyAsync(() -> sendRequest(request), task -> THREADS.newThread(task).start())
+        CompletableFuture.<@Nullable Failure>supplyAsync(
+                        () -> sendRequest(request),
+                        task -> THREADS.newThread(task).start())
                 // A receiver that keeps sending its header never trips the timeout of a read.
                 .orTimeout(2 * TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
                 .exceptionally(error -> {
                     request.cancel();
-                    return describeError(error instanceof CompletionException ? requireNonNull(error.getCause()) : error);
+                    return describeError(
+                            error instanceof CompletionException ? requireNonNull(error.getCause()) : error);
                 })
                 .thenAcceptAsync(failure -> finishAttempt(notification, attemptNumber, failure), executor);
     }
 
     private static @Nullable Failure sendRequest(HttpPost request) {
         // Closing the client aborts the connection, so the body is never read.
-        try (CloseableHttpClient client = OutboundHttp.createBuilder(TIMEOUT).disableRedirectHandling().build()) {
+        try (CloseableHttpClient client =
+                OutboundHttp.createBuilder(TIMEOUT).disableRedirectHandling().build()) {
             return classifyResponse(client.executeOpen(null, request, null));
         } catch (IOException e) {
             return describeError(e);
@@ -115,7 +118,12 @@ final class Webhook {
 
     /** The client's own messages quote the URL's host, and the URL is a secret. */
     private static Failure describeError(Throwable error) {
-        return new Failure(error instanceof SSLHandshakeException ? error.toString() : error.getClass().getSimpleName(), true, 0);
+        return new Failure(
+                error instanceof SSLHandshakeException
+                        ? error.toString()
+                        : error.getClass().getSimpleName(),
+                true,
+                0);
     }
 
     private static @Nullable Failure classifyResponse(HttpResponse response) {

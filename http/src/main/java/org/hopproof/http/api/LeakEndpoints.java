@@ -1,9 +1,13 @@
 package org.hopproof.http.api;
 
 import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import java.io.IOException;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.hopproof.core.BadInputException;
 import org.hopproof.leaks.IncidentPage;
+import org.hopproof.leaks.IncidentReport;
 import org.hopproof.leaks.LeakEventLog;
 import org.hopproof.leaks.LeakQuery;
 import org.hopproof.leaks.LeakTracker;
@@ -32,6 +36,7 @@ final class LeakEndpoints {
     void addTo(Dispatcher dispatcher) {
         dispatcher.addEndpoint(new Endpoint(HttpMethod.GET, "leaks", Access.ROUTER, this::listRoutes));
         dispatcher.addEndpoint(new Endpoint(HttpMethod.GET, "incidents", Access.ROUTER, this::listIncidents));
+        dispatcher.addEndpoint(new Endpoint(HttpMethod.GET, "incidents/evidence", Access.ROUTER, this::getEvidence));
         dispatcher.addOperation(HttpMethod.GET, "events", Access.ROUTER, this::openEvents);
     }
 
@@ -49,6 +54,23 @@ final class LeakEndpoints {
                 request.getNode().getAsn(),
                 parseQuery(request.getQuery(), MAX_INCIDENT_LIMIT),
                 request.getQuery().getFlag("open_first"));
+    }
+
+    private ApiResponse getEvidence(ApiRequest request) throws IOException {
+        request.getQuery().checkNames("incident");
+        LeakQuery query = parseQuery(request.getQuery(), MAX_INCIDENT_LIMIT);
+        if (query.incidentId() == 0) {
+            throw new BadInputException("query parameter incident is missing; expected the id of an incident");
+        }
+        List<IncidentReport> incidents = tracker.listIncidents(request.getNode().getAsn(), query, false)
+                .join()
+                .incidents();
+        byte[] evidence = incidents.isEmpty() ? null : tracker.findEvidence(incidents.get(0));
+        if (evidence == null) {
+            throw new ApiException(
+                    HttpResponseStatus.NOT_FOUND, "no evidence of incident " + query.incidentId() + " is saved");
+        }
+        return new ApiResponse(HttpResponseStatus.OK, "application/json", evidence);
     }
 
     private static LeakQuery parseQuery(Query query, int maxLimit) {

@@ -13,12 +13,15 @@ const TRANSIENT_REASONS = ["unreachable", "timeout", "bad_proof", "budget_exceed
  * @param {{text: string, role?: string}} route
  * @param {string} fileName
  * @param {(result: Result) => void} checkResult throws if the result must not be saved
+ * @param {Result} [savedResult] replaces the new verification
  */
-export async function downloadEvidence(session, { text, role }, fileName, checkResult) {
+export async function downloadEvidence(session, { text, role }, fileName, checkResult, savedResult) {
   try {
     /** @type {Result} */
-    const result = await requestNetwork(session, `verify?${createParameters({ text: "true", evidence: "true", role })}`, text);
-    checkResult(result);
+    const result = savedResult ?? (await requestNetwork(session, `verify?${createParameters({ text: "true", evidence: "true", role })}`, text));
+    if (!savedResult) {
+      checkResult(result);
+    }
     const link = document.createElement("a");
     link.href = `data:application/json,${encodeURIComponent(JSON.stringify(result) + "\n")}`;
     link.download = fileName;
@@ -39,7 +42,7 @@ export async function downloadEvidence(session, { text, role }, fileName, checkR
 export function checkIncidentEvidence({ end, example }, { verdict, reason, explanation, unanswered, leak_proven, hops, leak_hops = [] }) {
   const citedLeak = example.evidence.at(-1);
   const leaks = leak_hops.length > 0 ? leak_hops.map((index) => hops[index]) : hops.slice(-1);
-  const limit = "and the node keeps no earlier proofs";
+  const limit = "and the node has saved no earlier proofs";
   if (!leak_proven || !leaks.some((hop) => hop.from === citedLeak?.from && hop.to === citedLeak.to)) {
     if (TRANSIENT_REASONS.includes(reason ?? "")) {
       const cause = unanswered.length > 0 ? `there is no answer from ${formatAsns(unanswered)} (${explanation})` : explanation;

@@ -120,7 +120,9 @@ async function downloadIncident(incident, status) {
   if (session !== null) {
     setText(status, "Requesting the proofs…");
     const route = { text: JSON.stringify(incident.example.route) };
-    setText(status, await downloadEvidence(session, route, `incident-${incident.id}.jsonl`, (result) => checkIncidentEvidence(incident, result)));
+    const current = session;
+    const saved = await requestNetwork(current, `incidents/evidence?incident=${incident.id}`).catch(() => undefined);
+    setText(status, await downloadEvidence(current, route, `incident-${incident.id}.jsonl`, (result) => checkIncidentEvidence(incident, result), saved));
   }
 }
 

@@ -174,6 +174,17 @@ paths:
                         decided_route_count: {type: integer, format: int64, description: The routes that lack no other network's answer}
                         route_count: {type: integer, format: int64, description: The routes with an unproven hop that lacks its answer}
         default: {$ref: "#/components/responses/Error"}
+  /v1/networks/{asn}/incidents/evidence:
+    parameters: [$ref: "#/components/parameters/Asn"]
+    get:
+      operationId: getIncidentEvidence
+      summary: The proofs that the node saved when an incident started
+      parameters: [{name: incident, in: query, required: true, schema: {type: integer}}]
+      responses:
+        "200":
+          description: One result, for audit
+          content: {application/json: {schema: {$ref: "#/components/schemas/Result"}}}
+        default: {$ref: "#/components/responses/Error"}
   /v1/networks/{asn}/incidents:
     parameters: [$ref: "#/components/parameters/Asn"]
     get:

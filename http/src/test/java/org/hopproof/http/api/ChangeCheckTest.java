@@ -33,6 +33,11 @@ class ChangeCheckTest {
         return new PolicyAdvisor(policy, counts, servers);
     }
 
+    /** Returns a router without a session. */
+    static RouterStatus createRouter(int asn) {
+        return new RouterStatus("bgp", asn, "192.0.2.1", false, Instant.EPOCH, 0, 0, 0, List.of());
+    }
+
     @ParameterizedTest
     @CsvSource({
         "PROVIDER, , true",
@@ -65,8 +70,7 @@ class ChangeCheckTest {
     @Test
     void noProviderIsDroppedWhileARouterHasNoSession() {
         PolicyAdvisor advisor = new PolicyAdvisor(BASE, List.of(), Set.of());
-        List<RouterStatus> routers =
-                List.of(new RouterStatus("bgp", 9, "192.0.2.1", false, Instant.EPOCH, 0, 0, 0, List.of()));
+        List<RouterStatus> routers = List.of(createRouter(9));
         assertThat(new ChangeCheck(BASE, WITHOUT_PROVIDERS, advisor, NO_CHANGES, routers).findRefusal())
                 .contains("AS1, AS4", "192.0.2.1");
         assertThat(new ChangeCheck(BASE, BASE, advisor, NO_CHANGES, routers).findRefusal())

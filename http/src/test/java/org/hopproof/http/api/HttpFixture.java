@@ -41,6 +41,7 @@ import org.hopproof.prover.replication.SharedSettings;
 import org.hopproof.prover.store.Provisioning;
 import org.hopproof.prover.store.Provisioning.ProvisionedNetwork;
 import org.hopproof.router.enforcement.Enforcement;
+import org.hopproof.router.session.RouterStatus;
 import org.hopproof.transport.RelaySettings;
 import org.hopproof.verifier.Verifier;
 import org.hopproof.verifier.VerifierSession;
@@ -70,6 +71,10 @@ final class HttpFixture implements AutoCloseable {
     HttpServer server;
     private LeakTracker leaks;
     Enforcement enforcement;
+
+    /** What the tracker of leaks takes for the configured routers. */
+    volatile List<RouterStatus> routers = List.of();
+
     private final Identity identity = Identity.generate();
     private final Path directory;
     private final List<ProvisionedNetwork> networks;
@@ -102,7 +107,7 @@ final class HttpFixture implements AutoCloseable {
                 log,
                 new Environment(clock, Transport.Interceptor.NONE));
         enforcement = new Enforcement(new SharedSettings(directory, clock), clock);
-        leaks = LeakTracker.start(LeakSettings.DEFAULT, host, directory, List::of);
+        leaks = LeakTracker.start(LeakSettings.DEFAULT, host, directory, () -> routers);
         server = startServer(HttpSettings.of(FREE_PORT));
     }
 

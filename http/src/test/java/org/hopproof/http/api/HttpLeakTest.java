@@ -1,6 +1,7 @@
 package org.hopproof.http.api;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.hopproof.http.api.HttpFixture.LEAKED_PATH;
 import static org.hopproof.http.api.HttpFixture.LEAKER;
 import static org.hopproof.http.api.HttpFixture.VALID_PATH;
@@ -82,6 +83,25 @@ class HttpLeakTest extends HttpTestBase {
                         .at("/incidents/0/peak_prefix_count")
                         .asInt())
                 .isEqualTo(25);
+    }
+
+    @Test
+    void evidenceOfAnIncidentOutlastsTheEpochsThatItCites() throws Exception {
+        fixture.routers = List.of(ChangeCheckTest.createRouter(VERIFIER));
+        announceLeaks(1);
+        String evidence = waitUntil(
+                        () -> fixture.sendAsOperator("GET", "incidents/evidence?incident=1", ""),
+                        response -> response.statusCode() == 200)
+                .body();
+        assertThat(evidence).contains("\"leak_proven\":true", "\"leaker\":64505", "\"opening\"");
+
+        fixture.createOperator(64501).changePolicy(new PolicyChange().add(PolicyList.PROVIDERS, LEAKER));
+        awaitLeakCount(0);
+        assertThat(fixture.sendAsOperator("GET", "incidents/evidence?incident=1", "")
+                        .body())
+                .isEqualTo(evidence);
+        assertThatThrownBy(() -> fixture.createOperator(LEAKER).get("incidents/evidence?incident=1", JsonNode.class))
+                .hasMessageContaining("no evidence of incident 1");
     }
 
     @Test

@@ -189,7 +189,9 @@ class HttpVerdictTest extends HttpTestBase {
                         .contains("the neighbor is AS64501");
                 assertThat(fixture.sendAsOperator("POST", path, line).body()).contains("the neighbor is AS64501");
                 // An observer's path of one AS has no hop.
-                assertThat(fixture.sendAsOperator("POST", path, line.replace("64501", "64502")).body()).contains("\"hops\":[]");
+                assertThat(fixture.sendAsOperator("POST", path, line.replace("64501", "64502"))
+                                .body())
+                        .contains("\"hops\":[]");
             }
             for (String role : List.of("observer", "route_server")) {
                 assertThat(fixture.sendAsOperator("POST", "verify?role=" + role, line)
