@@ -137,7 +137,7 @@ public final class NetworkVerifier implements Verifier, WatchedTable {
     }
 
     @Override
-    public CompletableFuture<Long> scanUndecidedPaths(UndecidedListener listener) {
+    public CompletableFuture<Long> scanUndecidedPaths(UndecidedScan.Listener listener) {
         return visitTables((table, watcher) -> new UndecidedScan(table, watcher, listener).start())
                 .thenApply(routeCounts ->
                         routeCounts.stream().mapToLong(Long::longValue).sum());

@@ -1,5 +1,6 @@
 package org.hopproof.verifier;
 
+import org.hopproof.verifier.watch.UndecidedScan;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
@@ -65,13 +66,6 @@ public interface WatchedTable {
         default void onMalformedRoute(RouteReport route) {}
     }
 
-    /** Called on the event loops of the sessions, so from several threads at once. It must not block. */
-    @FunctionalInterface
-    interface UndecidedListener {
-        /** {@code route} is one of the path's {@code routeCount} routes. It and {@code result} are reused after the call. */
-        void onUndecidedPath(Update route, long routeCount, Result result);
-    }
-
     void addListener(Listener listener);
 
     void removeListener(Listener listener);
@@ -94,7 +88,7 @@ public interface WatchedTable {
     CompletableFuture<List<NeighborCount>> countRoutesByNeighbor();
 
     /** Reports each path that is neither Valid nor Invalid, and then completes with the number of all watched routes. */
-    CompletableFuture<Long> scanUndecidedPaths(UndecidedListener listener);
+    CompletableFuture<Long> scanUndecidedPaths(UndecidedScan.Listener listener);
 
     /** Returns up to 1,000 hops that were blocked in the last ten minutes and are still unanswered, oldest first. */
     List<BlockedHop> listBlockedHops();

@@ -21,10 +21,10 @@ import org.hopproof.formats.text.UpdateJson;
 import org.hopproof.log.directory.Directory;
 import org.hopproof.node.Host;
 import org.hopproof.prover.store.Access;
-import org.hopproof.verifier.WatchedTable;
+import org.hopproof.verifier.watch.UndecidedScan;
 
 /** Sums the undecided routes of one scan by reason, and by the non-members whose answers they lack. Thread-safe. */
-final class UndecidedRoutes implements WatchedTable.UndecidedListener {
+final class UndecidedRoutes implements UndecidedScan.Listener {
     private static final int DEFAULT_LIMIT = 10;
     private static final int MAX_LIMIT = 5000;
 

@@ -1,14 +1,21 @@
 package org.hopproof.verifier.watch;
 
 import org.hopproof.core.verdict.Result;
-import org.hopproof.verifier.WatchedTable;
+import org.hopproof.core.path.Update;
 import org.hopproof.verifier.evaluation.Evaluation;
 
 /** Reports the paths of one table that are neither Valid nor Invalid. The table stores no hops, so it evaluates them again. */
 public final class UndecidedScan extends PathScan {
-    private final WatchedTable.UndecidedListener listener;
+    /** Called on the event loop of each table, so from several threads at once. It must not block. */
+    @FunctionalInterface
+    public interface Listener {
+        /** {@code route} is one of the path's {@code routeCount} routes. It and {@code result} are reused after the call. */
+        void onUndecidedPath(Update route, long routeCount, Result result);
+    }
 
-    public UndecidedScan(RouteTable table, WatchScheduler watcher, WatchedTable.UndecidedListener listener) {
+    private final Listener listener;
+
+    public UndecidedScan(RouteTable table, WatchScheduler watcher, Listener listener) {
         super(table, watcher);
         this.listener = listener;
     }
