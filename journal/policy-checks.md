@@ -13,7 +13,9 @@ Nobody else can check a secret policy. Dropping a provider in use made the netwo
 A change is refused if it drops a provider from which a route is watched, unless the roles show that no such route is transit; if it drops any provider while a configured router has no session;
 or if routes without a role would turn `invalid`, as when a provider is typed into the customers. A first policy must list each neighbor whose role is `provider`.
 
-**What remains.** A node without any router has no evidence, and a standby provider that sends no route looks unused. Refusing there would refuse every removal in every lab and at each member that only proves.
+A model that tested this found a provider that sends no route, as with a static default: `--providers none` passed. So a node with a router now also refuses to drop a provider unless one with routes stays.
+
+**What remains.** A node without any router has no evidence, and a provider that sends no route looks unused beside one that does. Refusing there would refuse every removal in every lab and at each member that only proves.
 The command warns. Only reports from other members can close this gap. The check also runs before the commit and not within it, so a route that arrives in between is missed; `status` then warns.
 
 ## Warnings in `status`

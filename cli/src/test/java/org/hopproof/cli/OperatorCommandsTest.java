@@ -64,8 +64,8 @@ class OperatorCommandsTest {
                           providers: +4 +5 -1 (2 in all)
                           peers:     unchanged (1 in all)
                           customers: -3 (0 in all)
-                        warning: no router sends its routes to this node, so it cannot tell whether the removed \
-                        providers are in use; other members reject this network's routes through them
+                        warning: the node sees no route from the removed providers, but cannot see what the routers \
+                        announce to them; other members reject this network's routes through them
                         """);
         assertThat(client.getPolicy()).isEqualTo(new Policy(OWNER, new int[] {4, 5}, new int[] {2}, new int[0]));
     }

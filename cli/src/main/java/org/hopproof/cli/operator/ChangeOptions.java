@@ -73,12 +73,11 @@ final class ChangeOptions {
         if (isPreview) {
             printRoutes(report, output);
             printExposures(report, output);
-        } else if (report.path("watched_route_count").asLong(-1) == 0
-                && report.path("changes").has("remove_providers")) {
+        } else if (!isForced && report.path("changes").has("remove_providers")) {
             spec.commandLine()
                     .getErr()
-                    .println("warning: no router sends its routes to this node, so it cannot tell whether the removed"
-                            + " providers are in use; other members reject this network's routes through them");
+                    .println("warning: the node sees no route from the removed providers, but cannot see what the routers"
+                            + " announce to them; other members reject this network's routes through them");
         }
         if (isDryRun && report.hasNonNull("refusal")) {
             output.println("the change needs --force: " + report.get("refusal").asText());

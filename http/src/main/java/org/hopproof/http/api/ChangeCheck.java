@@ -46,6 +46,9 @@ record ChangeCheck(
             causes.add("the new policy omits the providers " + AsnNames.format(dropped)
                     + ", which the routers at " + String.join(", ", downRouters)
                     + " may still use: they have no session with this node");
+        } else if (dropped.length > 0 && hasRouter() && !keepsProviderInUse()) {
+            causes.add("the new policy omits the providers " + AsnNames.format(dropped)
+                    + " and lists none from which the routers hold a route, so they may use these by a static route");
         }
         // A stated role selects the procedure whatever the policy says.
         int[] rejectedNeighbors = preview.changes().stream()
@@ -59,6 +62,15 @@ record ChangeCheck(
                     + " as leaks, which it accepts now");
         }
         return causes.isEmpty() ? null : String.join("; ", causes);
+    }
+
+    private boolean hasRouter() {
+        return !routers.isEmpty() || preview.watchedRouteCount() > 0;
+    }
+
+    /** The node sees no exports, so only a working upstream that stays shows that a provider without routes is unused. */
+    private boolean keepsProviderInUse() {
+        return IntStream.of(proposed.providers()).anyMatch(provider -> advisor.countRoutes(new int[] {provider}) > 0);
     }
 
     private boolean isDropped(int provider) {

@@ -98,9 +98,7 @@ record PolicyEndpoints(NodeServices services) {
                 .<ApiResponse>thenCompose(preview -> preview.hasNonNull(REFUSAL_FIELD)
                         ? CompletableFuture.completedFuture(createRefusal(preview))
                         : commitChange(node.getProver(), change)
-                                .thenApply(report -> ApiResponse.ofJson(
-                                        HttpResponseStatus.OK,
-                                        report.set("watched_route_count", preview.get("watched_route_count")))));
+                                .thenApply(report -> ApiResponse.ofJson(HttpResponseStatus.OK, report)));
     }
 
     private static ApiResponse createRefusal(ObjectNode preview) {

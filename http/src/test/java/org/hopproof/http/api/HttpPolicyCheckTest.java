@@ -78,6 +78,17 @@ class HttpPolicyCheckTest extends HttpTestBase {
     }
 
     @Test
+    void providerWithoutRoutesIsNotDroppedUnlessAnotherInUseStays() throws Exception {
+        announceRoute(LEAKER, Role.CUSTOMER, "64998");
+        for (PolicyChange change : List.of(
+                new PolicyChange().set(PolicyList.PROVIDERS),
+                new PolicyChange().set(PolicyList.PROVIDERS, 64520),
+                new PolicyChange().remove(PolicyList.PROVIDERS, 64501))) {
+            assertThat(expectRefusal(LEAKER, change)).hasMessageContainingAll("AS64501", "static route");
+        }
+    }
+
+    @Test
     void listingAProviderAsACustomerIsRefusedIfItsRoutesWouldBeRejected() throws Exception {
         announceRoute(VERIFIER, Role.UNSPECIFIED, "64505,64501,64500");
         PolicyChange change = new PolicyChange().add(PolicyList.CUSTOMERS, LEAKER);
