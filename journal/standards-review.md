@@ -12,7 +12,7 @@ A model compared 0.4.0 with the ASPA verification draft (-35), ASRA (-03), 8210b
 | `aspa.source` could be plain HTTP to any machine | Refused, also as a redirect. `allow_plain_http` remains for a protected link, since a validator's HTTPS often has a private CA |
 | `policy suggest > FILE` had the shell's umask | The commands that print a policy or the operator's credential set mode 0600 on a redirected output. An `--output` option would have left the default as it was |
 | A JSON array of policies was "truncated", and a `//` comment a TOML error | One reader takes lines, arrays and comments |
-| An incident's proofs were gone once a cited network had committed again | The node saves them when the incident starts, one route at a time. It does so for networks with a BGP or BMP router, since a stream client can ask for evidence itself |
+| An incident's proofs were gone once a cited network had committed again | The node saves them when the incident starts, one route at a time. It does so for the routes of BGP and BMP routers, since a stream client can ask for evidence itself |
 | The manual lacked ASN migration and mixed relationships | Added |
 
 ## Whose route is it?

@@ -1,8 +1,5 @@
 package org.hopproof.leaks;
 
-import java.util.concurrent.Semaphore;
-import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.Executors;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -12,11 +9,11 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Instant;
-import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.hopproof.core.path.Asn;
@@ -71,7 +68,8 @@ final class EvidenceArchive implements AutoCloseable {
     private void runAttempt(Node node, IncidentReport incident, int attemptNumber) {
         try {
             if (!trySave(node, incident) && attemptNumber < MAX_ATTEMPT_COUNT) {
-                executor.schedule(() -> runAttempt(node, incident, attemptNumber + 1), RETRY_DELAY_MILLIS, TimeUnit.MILLISECONDS);
+                executor.schedule(
+                        () -> runAttempt(node, incident, attemptNumber + 1), RETRY_DELAY_MILLIS, TimeUnit.MILLISECONDS);
                 return;
             }
         } catch (InterruptedException e) {

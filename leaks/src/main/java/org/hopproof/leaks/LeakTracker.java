@@ -17,9 +17,8 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
-import java.util.function.IntFunction;
+import java.util.function.Function;
 import java.util.function.Supplier;
-import org.hopproof.core.path.Asn;
 import org.hopproof.core.path.Update;
 import org.hopproof.net.Clock;
 import org.hopproof.net.HttpUrls;
@@ -89,8 +88,8 @@ public final class LeakTracker implements AutoCloseable {
     private final long lastRestoredId;
     private final EvidenceArchive evidence;
 
-    /** The networks whose evidence is saved, by ASN. */
-    private volatile IntFunction<@Nullable Node> archivedNodes = asn -> null;
+    /** Returns the node that fetches the evidence of an incident, or null if none is saved. */
+    private volatile Function<Incident, @Nullable Node> evidenceSources = incident -> null;
 
     private @Nullable IncidentStore store;
     private boolean isSliceScheduled;
@@ -112,8 +111,10 @@ public final class LeakTracker implements AutoCloseable {
                         .repeatLeakReports(sessionId, routeIds),
                 ClientMonitor.create(host, routers));
         // A stream client can request a route's evidence when it gets the result. A BGP or BMP router cannot.
-        tracker.archivedNodes = asn ->
-                routers.get().stream().anyMatch(router -> router.asn() == Asn.toLong(asn)) ? host.findNode(asn) : null;
+        tracker.evidenceSources = incident -> routers.get().stream()
+                        .anyMatch(router -> incident.clients.listKeys().contains(router.describeSession()))
+                ? host.findNode(incident.link.verifier())
+                : null;
         for (Node node : host.getNodes()) {
             node.getWatchedTable().setHoldDuration(Duration.ofSeconds(settings.rejectionHoldSeconds()));
             node.getWatchedTable().addListener(tracker.createListener(node.getAsn()));
@@ -220,7 +221,7 @@ public final class LeakTracker implements AutoCloseable {
         List<Incident> started = incidents.takeStartedIncidents();
         saveIncidents(started);
         for (Incident incident : started) {
-            Node node = archivedNodes.apply(incident.link.verifier());
+            Node node = evidenceSources.apply(incident);
             if (node != null) {
                 evidence.saveEvidence(node, incident.createReport());
             }

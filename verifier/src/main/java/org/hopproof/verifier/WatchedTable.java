@@ -1,6 +1,5 @@
 package org.hopproof.verifier;
 
-import org.hopproof.verifier.watch.UndecidedScan;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
@@ -9,6 +8,7 @@ import org.hopproof.core.crypto.SecretHash;
 import org.hopproof.core.path.Role;
 import org.hopproof.core.path.Update;
 import org.hopproof.core.verdict.Result;
+import org.hopproof.verifier.watch.UndecidedScan;
 
 /** The watched routes of all of one network's sessions. Thread-safe. */
 public interface WatchedTable {

@@ -76,8 +76,9 @@ final class ChangeOptions {
         } else if (!isForced && report.path("changes").has("remove_providers")) {
             spec.commandLine()
                     .getErr()
-                    .println("warning: the node sees no route from the removed providers, but cannot see what the routers"
-                            + " announce to them; other members reject this network's routes through them");
+                    .println(
+                            "warning: the node sees no route from the removed providers, but cannot see what the routers"
+                                    + " announce to them; other members reject this network's routes through them");
         }
         if (isDryRun && report.hasNonNull("refusal")) {
             output.println("the change needs --force: " + report.get("refusal").asText());

@@ -42,7 +42,7 @@ export async function downloadEvidence(session, { text, role }, fileName, checkR
 export function checkIncidentEvidence({ end, example }, { verdict, reason, explanation, unanswered, leak_proven, hops, leak_hops = [] }) {
   const citedLeak = example.evidence.at(-1);
   const leaks = leak_hops.length > 0 ? leak_hops.map((index) => hops[index]) : hops.slice(-1);
-  const limit = "and the node has saved no earlier proofs";
+  const limit = "and the node keeps no earlier proofs";
   if (!leak_proven || !leaks.some((hop) => hop.from === citedLeak?.from && hop.to === citedLeak.to)) {
     if (TRANSIENT_REASONS.includes(reason ?? "")) {
       const cause = unanswered.length > 0 ? `there is no answer from ${formatAsns(unanswered)} (${explanation})` : explanation;

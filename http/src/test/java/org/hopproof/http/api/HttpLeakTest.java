@@ -23,6 +23,7 @@ import org.hopproof.formats.text.PolicyChange;
 import org.hopproof.formats.text.PolicyList;
 import org.hopproof.leaks.LeakEventLog;
 import org.hopproof.net.Json;
+import org.hopproof.verifier.Verifier;
 import org.hopproof.verifier.VerifierSession;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -88,7 +89,11 @@ class HttpLeakTest extends HttpTestBase {
     @Test
     void evidenceOfAnIncidentOutlastsTheEpochsThatItCites() throws Exception {
         fixture.routers = List.of(ChangeCheckTest.createRouter(VERIFIER));
-        announceLeaks(1);
+        Verifier verifier = fixture.host.findNode(VERIFIER).getVerifier();
+        verifier.getEventLoop()
+                .execute(() -> verifier.createClient(fixture.routers.get(0).describeSession())
+                        .openSession(verifier.getEventLoop(), (requestId, result) -> {})
+                        .announce(1, createRoute("192.0.2.0/24", Role.PROVIDER, LEAKED_PATH)));
         String evidence = waitUntil(
                         () -> fixture.sendAsOperator("GET", "incidents/evidence?incident=1", ""),
                         response -> response.statusCode() == 200)

@@ -1,7 +1,7 @@
 package org.hopproof.verifier.watch;
 
-import org.hopproof.core.verdict.Result;
 import org.hopproof.core.path.Update;
+import org.hopproof.core.verdict.Result;
 import org.hopproof.verifier.evaluation.Evaluation;
 
 /** Reports the paths of one table that are neither Valid nor Invalid. The table stores no hops, so it evaluates them again. */
