@@ -3,7 +3,9 @@ package org.hopproof.daemon.stream;
 import static org.hopproof.core.crypto.Sha256.LONG;
 
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
-import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import java.util.Arrays;
 import org.hopproof.gateway.client.Frames;
 
 /**
@@ -11,17 +13,23 @@ import org.hopproof.gateway.client.Frames;
  *
  * <p>A route that is replaced or withdrawn meanwhile is not searched for. Its frame becomes obsolete, and is skipped when it
  * reaches the head of the queue. The obsolete frames of a route precede its current one, so counting them identifies them.
+ *
+ * <p>In a reset the ids ascend, so the index is a sorted list that costs no cache miss. Only other ids need a hash table.
  */
 final class RefusedRoutes {
     private static final int ROUTE_ID_OFFSET = Frames.HEADER_LENGTH + 8;
-    private static final int BLOCK_BITS = 6;
 
     private final FrameQueue queue;
 
-    /** By block of 64 route ids, a bit for each route with a current frame. Consecutive ids share a cache line. */
-    private final Long2LongOpenHashMap currentMasks = new Long2LongOpenHashMap(0);
+    /** From {@link #ascendingStart} on, the ids of the frames whose id exceeded all before, in the order of the queue. */
+    private final LongArrayList ascendingIds = new LongArrayList();
+
+    /** The ids of the other current frames. */
+    private final LongOpenHashSet otherIds = new LongOpenHashSet(0);
 
     private final Long2IntOpenHashMap obsoleteCounts = new Long2IntOpenHashMap(0);
+    private int ascendingStart;
+    private long maxRouteId = Long.MIN_VALUE;
     private int currentCount;
 
     RefusedRoutes(FrameQueue queue) {
@@ -48,47 +56,55 @@ final class RefusedRoutes {
     private void appendRoute(byte[] frames, int start, int end) {
         long routeId = (long) LONG.get(frames, start + ROUTE_ID_OFFSET);
         queue.addFrame(frames, start, end);
-        long mask = currentMasks.get(routeId >>> BLOCK_BITS);
-        if ((mask & 1L << routeId) == 0) {
-            currentMasks.put(routeId >>> BLOCK_BITS, mask | 1L << routeId);
-            currentCount++;
+        if (routeId > maxRouteId) {
+            maxRouteId = routeId;
+            ascendingIds.add(routeId);
         } else {
-            obsoleteCounts.addTo(routeId, 1);
+            removeRoute(routeId);
+            otherIds.add(routeId);
         }
+        currentCount++;
     }
 
     void removeRoute(long routeId) {
-        if (currentCount > 0 && (currentMasks.get(routeId >>> BLOCK_BITS) & 1L << routeId) != 0) {
-            clearBit(routeId);
+        if (currentCount > 0 && routeId <= maxRouteId && (otherIds.remove(routeId) || hasCurrentListedFrame(routeId))) {
             obsoleteCounts.addTo(routeId, 1);
+            currentCount--;
         }
+    }
+
+    /** A listed frame is the oldest of its route, so it is obsolete if any is. */
+    private boolean hasCurrentListedFrame(long routeId) {
+        return !obsoleteCounts.containsKey(routeId)
+                && Arrays.binarySearch(ascendingIds.elements(), ascendingStart, ascendingIds.size(), routeId) >= 0;
     }
 
     /** Moves the first frame to the start of {@code target}. Returns its length, or 0 if it was obsolete. */
     int pollRoute(byte[] target) {
         int length = queue.pollFrame(target);
         long routeId = (long) LONG.get(target, ROUTE_ID_OFFSET);
-        if (!obsoleteCounts.containsKey(routeId)) {
-            clearBit(routeId);
-            return length;
+        boolean isListed = ascendingStart < ascendingIds.size() && ascendingIds.getLong(ascendingStart) == routeId;
+        if (isListed && 2 * ++ascendingStart >= ascendingIds.size()) {
+            ascendingIds.removeElements(0, ascendingStart);
+            ascendingIds.trim();
+            ascendingStart = 0;
         }
-        if (obsoleteCounts.addTo(routeId, -1) == 1) {
-            obsoleteCounts.remove(routeId);
+        maxRouteId = queue.isEmpty() ? Long.MIN_VALUE : maxRouteId;
+        if (obsoleteCounts.containsKey(routeId)) {
+            if (obsoleteCounts.addTo(routeId, -1) == 1) {
+                obsoleteCounts.remove(routeId);
+            }
+            return 0;
         }
-        return 0;
-    }
-
-    private void clearBit(long routeId) {
-        if (currentMasks.addTo(routeId >>> BLOCK_BITS, -(1L << routeId)) == 1L << routeId) {
-            currentMasks.remove(routeId >>> BLOCK_BITS);
+        if (!isListed) {
+            otherIds.remove(routeId);
         }
         currentCount--;
+        return length;
     }
 
-    void clear() {
+    /** Releases the frames. Only {@link #isEmpty} may be called afterwards. */
+    void close() {
         queue.clear();
-        currentMasks.clear();
-        obsoleteCounts.clear();
-        currentCount = 0;
     }
 }

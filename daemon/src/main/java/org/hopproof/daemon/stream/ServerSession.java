@@ -232,7 +232,7 @@ final class ServerSession extends SessionScheduler.Client {
         loop.scheduler.removeRequests(waitingFrames.getSize());
         waitingFrames.clear();
         if (refusedRoutes != null) {
-            refusedRoutes.clear();
+            refusedRoutes.close();
         }
         if (requests != null) {
             requests.session.close();

@@ -36,12 +36,12 @@ class RefusedRoutesTest {
         SplittableRandom random = new SplittableRandom(idStride);
         Map<Long, Integer> expectedVersions = new HashMap<>();
         for (int version = 0; version < 20_000; version++) {
-            long routeId = idStride * random.nextInt(200);
+            long routeId = idStride * (version / 4 + random.nextInt(version % 2_000 < 1_000 ? 200 : 3));
             int operation = random.nextInt(8);
-            if (operation < 5) {
+            if (operation < (version % 5_000 < 2_500 ? 5 : 2)) {
                 addRoute(routeId, version, 20 + random.nextInt(version % 100 == 0 ? 60_000 : 200));
                 expectedVersions.put(routeId, version);
-            } else if (operation < 7) {
+            } else if (operation == 5) {
                 routes.removeRoute(routeId);
                 expectedVersions.remove(routeId);
             } else if (!routes.isEmpty()) {
@@ -63,7 +63,7 @@ class RefusedRoutesTest {
         }
 
         assertThat(allocatedBytes).isLessThan(3 * 1_000 * 100);
-        routes.clear();
+        routes.close();
         assertThat(allocatedBytes).isZero();
     }
 }
