@@ -95,11 +95,11 @@ public final class SocketTuning {
     }
 
     /**
-     * Lets the peer send {@link #INITIAL_RECEIVE_WINDOW} bytes at once. Call it before the socket connects. The kernel
-     * grows the buffer to hold a low-water mark, and does not shrink it again. {@code SO_RCVBUF} would turn autotuning
+     * Lets the peer send {@link #INITIAL_RECEIVE_WINDOW} bytes at once. Call it before the socket connects, or on an accepted one.
+     * The kernel grows the buffer to hold a low-water mark, and does not shrink it again. {@code SO_RCVBUF} would turn autotuning
      * off, and is limited to 208 KiB on most systems.
      */
-    static void enlargeReceiveWindow(Channel channel) {
+    public static void enlargeReceiveWindow(Channel channel) {
         try {
             channel.config().setOption(SO_RCVLOWAT, INITIAL_RECEIVE_WINDOW);
         } catch (ChannelException e) {

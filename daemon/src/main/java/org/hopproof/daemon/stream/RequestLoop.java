@@ -22,9 +22,6 @@ import org.hopproof.gateway.client.Frames;
 final class RequestLoop {
     private static final long SLICE_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
 
-    /** A pass costs about 0.1 ms in system calls, which matters more than its delay once requests wait anyway. */
-    private static final long BACKLOG_SLICE_NANOS = TimeUnit.MILLISECONDS.toNanos(3);
-
     /** How often refused routes ask for spare capacity. A lookup window holds more than this much work. */
     private static final long RETRY_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
@@ -123,8 +120,7 @@ final class RequestLoop {
             for (int count = batches.size(); count > 0; count--) {
                 batches.remove().run();
             }
-            hasMoreWork = scheduler.runTurns(
-                    isBacklogged ? nanoClock.getAsLong() + BACKLOG_SLICE_NANOS : passStartNanos + SLICE_NANOS);
+            hasMoreWork = scheduler.runTurns((isBacklogged ? nanoClock.getAsLong() : passStartNanos) + SLICE_NANOS);
             endBatches();
         } finally {
             isInPass = false;

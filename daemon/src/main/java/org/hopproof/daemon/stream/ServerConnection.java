@@ -5,6 +5,7 @@ import static org.hopproof.core.crypto.Sha256.INT;
 import static org.hopproof.core.crypto.Sha256.LONG;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.EventLoop;
@@ -24,6 +25,7 @@ import org.hopproof.gateway.client.FrameDecoder;
 import org.hopproof.gateway.client.Frames;
 import org.hopproof.gateway.client.ResultCodec;
 import org.hopproof.net.Address;
+import org.hopproof.net.SocketTuning;
 import org.hopproof.net.TaskGuard;
 import org.hopproof.verifier.Verifier;
 import org.hopproof.verifier.VerifierClient;
@@ -39,6 +41,10 @@ import org.slf4j.event.Level;
 final class ServerConnection extends FrameDecoder {
     private static final Logger LOG = LoggerFactory.getLogger(ServerConnection.class);
     private static final int MAX_CREDENTIAL_LENGTH = 1024;
+
+    /** Of 64 KiB each, which empties a full socket buffer of 6 MiB. */
+    private static final int MAX_READS_PER_POLL = 128;
+
     private static final int TICKS_PER_HEARTBEAT = 2;
     private static final int TICK_MILLIS = Frames.HEARTBEAT_INTERVAL_MILLIS / TICKS_PER_HEARTBEAT;
     private static final int TICKS_PER_SECOND = 1000 / TICK_MILLIS;
@@ -199,6 +205,7 @@ final class ServerConnection extends FrameDecoder {
             channel.closeFuture().addListener(ignored -> server.connectionShares.release(credential, flow, 1));
             isAuthenticated = true;
             server.removeUnauthenticated(channel);
+            enlargeReads();
         }
         if (!server.sessionRegistry.addSession(verifier, credential, flow)) {
             denySession(sessionId, "the host already has " + limits.maxSessionCount() + " sessions");
@@ -206,6 +213,12 @@ final class ServerConnection extends FrameDecoder {
         }
         loginsBySession.put(sessionId, new Login(asn, credential, verifier));
         Frames.writeOpened(replies.getBuffer(), version, sessionId, !verifier.isCold());
+    }
+
+    /** The time that an update waits in a socket escapes its deadline, so each poll must take all that the client has sent. */
+    private void enlargeReads() {
+        SocketTuning.enlargeReceiveWindow(channel);
+        channel.config().<AdaptiveRecvByteBufAllocator>getRecvByteBufAllocator().maxMessagesPerRead(MAX_READS_PER_POLL);
     }
 
     private void assignPartitions(int sessionId, Login login) {

@@ -1,6 +1,5 @@
 package org.hopproof.daemon.stream;
 
-import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
 import io.netty.channel.group.ChannelGroup;
@@ -58,9 +57,6 @@ public final class StreamServer implements AutoCloseable {
     /** Reading pauses at half of that budget, so the requests that are queued by then cannot exceed it. */
     private static final int REFUSED_BYTES_PER_BUFFER_BYTE = 4;
 
-    /** A poll empties a full socket buffer of 6 MiB, since the time that an update waits there escapes its deadline. */
-    private static final int MAX_READS_PER_POLL = 128;
-
     final BufferBudget bufferBudget;
     final BufferBudget refusedRouteBudget;
     final SessionRegistry sessionRegistry;
@@ -105,8 +101,6 @@ public final class StreamServer implements AutoCloseable {
 
     private void acceptConnection(Channel channel) {
         addUnauthenticated(channel);
-        channel.config()
-                .setRecvByteBufAllocator(new AdaptiveRecvByteBufAllocator().maxMessagesPerRead(MAX_READS_PER_POLL));
         channel.closeFuture().addListener(ignored -> removeUnauthenticated(channel));
         channel.pipeline()
                 .addLast(
