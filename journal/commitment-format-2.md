@@ -45,7 +45,7 @@ lookup token  = the low 56 bits of T[0 .. 8] and of T[8 .. 16]
 - The type is 0 for `not_provider` and 1 for `provider`. Type 2 is `not_provider` with the peer key in place of the secret. It is valid only under a link token.
 - The token kind is 0 for a link token, and 1 for a lookup token.
 - The provider bit of the network's own leaf is the provider claim: no ASN without a leaf is a provider.
-- A live reply has the proof padded with zeros to tier 3's length, which no tier exceeds. A lookup asks for the proof's prefix of the entry, or for all of it.
+- A live reply has the proof padded with zeros to tier 3's length, which no tier exceeds. A lookup asks for the proof's prefix of the entry.
 
 Test vectors: `core/src/test/resources/org/hopproof/core/sealed/format-2-vectors.properties`. `ReferenceTree` generated them on Bouncy Castle, and shares no code with the product.
 One model wrote both, so they check the implementation and not the design.
@@ -165,11 +165,23 @@ Callers take the scalar path until `VectorSupport.warmUp` has seen a pass that a
 it takes 1.1 to 2.5 s in the background. `-XX:CompileCommand=CompileThresholdScaling,org.hopproof.simd.VectorBlake3::*,0.05` made that 0.5 to 0.7 s.
 `-XX:-UseFPUForSpilling` made the scalar compression 10 to 15% faster; its effect on the rest of a node is unmeasured.
 
+## Review
+
+Another model read the design and the code, and ran nothing. It found one leaf for each subject and no reuse of a keystream, and these faults:
+
+| Finding | Outcome |
+|---|---|
+| A verifier could ask for the whole entry to hide the tier, but the padding was not checked. A relay could alter one byte of it, and learn the tier from whether a retry followed | Removed: a lookup always shows the tier, as the design accepts |
+| Tiers shrink to their content, so with 129 or 1,153 ranked ASNs, or few unranked ones, a lookup's length names its subject | Open; step 1 below |
+| Only providers have a lookup token's entry, so an unpadded bundle counts them | Open; step 3 |
+| A question whose subject is the prover returns the provider claim as `provider` | Open; step 5 |
+
 ## To wire it in
 
 1. Log: the shape record (`TreeShape.decode`), and the shape number beside each root (`allowsLeafCount`). `federation shape` feeds a `ShapeRanking`.
+   The log must refuse, and the command must cut, a shape that leaves any tier with 1 to 127 subjects, the unranked ones included.
 2. Start: add the vector module to the options for 2 cores, and call `VectorSupport.warmUp` on a thread. A host with many networks should wait for it before it builds trees.
-3. Prover: `TieredTree`, `createProofs` for the neighbors, `AnswerSealer` for bundles. Store each provider's first epoch, and cache its `LookupToken`, whose derivation allocates.
+3. Prover: `TieredTree`, `createProofs` for the neighbors, `AnswerSealer` for bundles. Store each provider's first epoch, and cache its `LookupToken`, whose derivation allocates. Pad the count of both kinds of entry together.
 4. Relay: a lookup names a prefix length. An entry with its id has 673 bytes.
-5. Verifier: `LookupIdBatch` and `AnswerBatch`. They take a `byte[]`, which must stay valid until the batch ends. `PeerClaimOpener` must call `PeerLocks`, which needs the leaf's address.
+5. Verifier: `LookupIdBatch` and `AnswerBatch`. They take a `byte[]`, which must stay valid until the batch ends. `PeerClaimOpener` must call `PeerLocks`, which needs the leaf's address. The prover's own leaf is its claim, and no hop.
 6. Move format 1 to a migration package, delete `LaneHasher` and the calibration, and move the format above to the reference.

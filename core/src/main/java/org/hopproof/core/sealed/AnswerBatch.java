@@ -32,7 +32,7 @@ public final class AnswerBatch {
 
     /**
      * Adds a relay's reply, and returns its index in the batch. It is the prefix of {@link LeafAddress#getProofLength}
-     * bytes, or the whole entry for a verifier that hides the tier. Any other {@code length} makes it invalid.
+     * bytes. Any other {@code length} makes it invalid.
      *
      * @throws IllegalStateException if the batch is full
      */
@@ -46,7 +46,7 @@ public final class AnswerBatch {
             int length) {
         Objects.checkFromIndexSize(offset, length, bytes.length);
         int proofLength = address.getProofLength();
-        if (!address.hasLeaf() || (length != proofLength && length != address.getPaddedLength())) {
+        if (!address.hasLeaf() || length != proofLength) {
             return addRejectedAnswer();
         }
         int index = proofs.addProof(address, kind == TokenKind.LINK, bytes, offset, proofLength);

@@ -65,7 +65,7 @@ class AnswerBatchTest {
                 boolean isLive = random.nextInt(4) == 0;
                 byte[] proof = prover.reference.createProof(getAsn(subject));
                 byte[] answer = isLive ? proof : prover.sealAnswer(subject, kind, firstHalf, secondHalf);
-                int length = isLive || random.nextInt(4) == 0 ? address.getPaddedLength() : proof.length;
+                int length = isLive ? address.getPaddedLength() : proof.length;
                 System.arraycopy(Arrays.copyOf(answer, length), 0, buffer, offset, length);
                 byte[] peerKey = prover.tree.findPeerKey(subject);
                 if (!isLive && kind == TokenKind.LINK && peerKey != null) {
@@ -126,9 +126,9 @@ class AnswerBatchTest {
             byte[] bytes = Arrays.copyOf(sealed, length);
             batch.addSealedAnswer(address, TokenKind.LINK, 1, 2, bytes, 0, length);
             batch.addLiveAnswer(address, Arrays.copyOf(live, length), 0, length);
-            int expectedMask = length == address.getPaddedLength() ? 3 : length == address.getProofLength() ? 1 : 0;
+            int expectedMask = length == address.getPaddedLength() ? 2 : length == address.getProofLength() ? 1 : 0;
             assertThat(batch.openAnswers()).isEqualTo(expectedMask);
-            assertThat(Arrays.equals(bytes, Arrays.copyOf(sealed, length))).isEqualTo(expectedMask == 0);
+            assertThat(Arrays.equals(bytes, Arrays.copyOf(sealed, length))).isEqualTo(expectedMask != 1);
         }
     }
 
@@ -155,8 +155,15 @@ class AnswerBatchTest {
         for (int index = 0; index < length; index++) {
             forgedEntry[index] ^= (byte) (withLock[index] ^ withKey[index]);
         }
-        batch.addSealedAnswer(address, TokenKind.LINK, 1, 2, prover.sealAnswer(peer, TokenKind.LINK, 1, 2), 0, length);
-        batch.addSealedAnswer(address, TokenKind.LOOKUP, 1, 2, forgedEntry, 0, length);
+        batch.addSealedAnswer(
+                address,
+                TokenKind.LINK,
+                1,
+                2,
+                prover.sealAnswer(peer, TokenKind.LINK, 1, 2),
+                0,
+                address.getProofLength());
+        batch.addSealedAnswer(address, TokenKind.LOOKUP, 1, 2, forgedEntry, 0, address.getProofLength());
         batch.addLiveAnswer(address, withKey, 0, length);
         assertThat(batch.openAnswers()).isEqualTo(1);
         assertThat(forgedEntry).startsWith(Arrays.copyOf(withKey, address.getProofLength()));

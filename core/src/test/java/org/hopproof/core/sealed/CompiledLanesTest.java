@@ -60,7 +60,8 @@ class CompiledLanesTest {
                 address.setSubject(ExampleNetwork.getAsn(subject), subject);
                 System.arraycopy(entries.get(subject).ciphertext(), 0, buffer, subject * length, length);
                 ids.addLookup(address, TokenKind.LINK, 1, 2, id, 0);
-                batch.addSealedAnswer(address, TokenKind.LINK, 1, 2, buffer, subject * length, length);
+                batch.addSealedAnswer(
+                        address, TokenKind.LINK, 1, 2, buffer, subject * length, address.getProofLength());
             }
             ids.writeIds();
             long validMask = batch.openAnswers();
