@@ -92,6 +92,11 @@
         <artifactId>sqlite-jdbc</artifactId>
         <version>3.54.1.0</version>
       </dependency>
+      <dependency>
+        <groupId>com.google.protobuf</groupId>
+        <artifactId>protobuf-javalite</artifactId>
+        <version>${protobuf.version}</version>
+      </dependency>
     </dependencies>
   </dependencyManagement>
 
@@ -185,13 +190,6 @@
           <exists>${basedir}/src/main/protobuf</exists>
         </file>
       </activation>
-      <dependencies>
-        <dependency>
-          <groupId>com.google.protobuf</groupId>
-          <artifactId>protobuf-javalite</artifactId>
-          <version>${protobuf.version}</version>
-        </dependency>
-      </dependencies>
       <build>
         <plugins>
           <plugin>
