@@ -162,6 +162,7 @@ public final class RpcClient implements AutoCloseable {
     }
 
     private final class Connection extends FrameHandler {
+private boolean hasResponse;
         Connection(Channel channel) {
             super(channel);
         }
@@ -206,6 +207,7 @@ public final class RpcClient implements AutoCloseable {
 
         @Override
         void handleFrame(int requestId, ByteBuf body) {
+hasResponse = true;
             silentMillis = 0;
             RpcException.Code code = Binary.readEnum(body, RpcException.Code.class);
             if (code == RpcException.Code.PROGRESS) {
@@ -229,7 +231,7 @@ public final class RpcClient implements AutoCloseable {
         @Override
         public void channelInactive(ChannelHandlerContext context) throws Exception {
             super.channelInactive(context);
-            failConnection(channel, RpcException.createUnavailable("the connection was closed"));
+            failConnection(channel, RpcException.createUnavailable("the connection was closed" + (hasResponse ? "" : " before any response; if it runs a release before 0.5.0, upgrade it")));
         }
 
         @Override

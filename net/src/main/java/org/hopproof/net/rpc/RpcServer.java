@@ -1,5 +1,6 @@
 package org.hopproof.net.rpc;
 
+import org.hopproof.net.RateLimiter;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.netty.buffer.ByteBuf;
@@ -68,6 +69,7 @@ public final class RpcServer<M extends Enum<M>> extends FrameHandler {
     private static final long AUTHORIZATION_TIMEOUT_SECONDS = 20;
     private static final Duration CLIENT_IDLE_TIMEOUT = Duration.ofSeconds(60);
     private static final long PROGRESS_INTERVAL_MILLIS = 300;
+private static final long VERSION_WARNING_INTERVAL_SECONDS = 10;
 
     /** What the connections of one listener share. */
     private record Listener<M>(
@@ -75,7 +77,7 @@ public final class RpcServer<M extends Enum<M>> extends FrameHandler {
             Function<Fingerprint, Session<M>> sessions,
             EventLoop replicaLoop,
             AtomicInteger unauthorizedCount,
-            TransferQueue transfers,
+            TransferQueue transfers, RateLimiter versionWarnings,
             Duration clientIdleTimeout) {}
 
     private final Listener<M> listener;
@@ -112,7 +114,7 @@ public final class RpcServer<M extends Enum<M>> extends FrameHandler {
             throws IOException {
         SslContext tls = PinnedTls.createServerContext(identity, fingerprint -> true);
         Listener<M> listener = new Listener<>(
-                methods, sessions, replicaLoop, new AtomicInteger(), new TransferQueue(), clientIdleTimeout);
+                methods, sessions, replicaLoop, new AtomicInteger(), new TransferQueue(), new RateLimiter(System::nanoTime, 1, 1), clientIdleTimeout);
         return transport.listen(address, channel -> new RpcServer<>(channel, listener).acceptConnection(tls));
     }
 
@@ -187,14 +189,20 @@ public final class RpcServer<M extends Enum<M>> extends FrameHandler {
         };
     }
 
-    /** The response has the caller's version, in which an earlier release decodes and logs it. */
+    /**
+     * The response has the caller's version, in which an earlier release decodes and logs it. Such a host would take
+     * {@code DENIED} for its revocation, and would retry at once after {@code UNAVAILABLE}.
+     */
     @Override
     void handleOtherVersion(int version, int requestId) {
         String text = "this process speaks version " + VERSION + " of the log protocol, and the caller version "
                 + version + "; upgrade the caller, as docs/operator/upgrading.md describes";
-        isPaused = true;
-        channel.config().setAutoRead(false);
-        writeFrame(version, requestId, RpcException.Code.DENIED, Unpooled.copiedBuffer(text, UTF_8))
+        if (!listener.versionWarnings().isExhausted(0)) {
+            listener.versionWarnings().takeTokens(0, VERSION_WARNING_INTERVAL_SECONDS);
+            LOGGER.warn("refused {}: {}", channel.remoteAddress(), text);
+        }
+        isPaused = true; channel.config().setAutoRead(false);
+        writeFrame(version, requestId, RpcException.Code.MALFORMED, Unpooled.copiedBuffer(text, UTF_8))
                 .addListener(ChannelFutureListener.CLOSE);
     }
 

@@ -127,7 +127,7 @@ class RpcConnectionTest {
         assertThat(callUntil(client, "value")).isEqualTo("value 7");
     }
 
-    /** The frames are those of releases up to 0.4.0, whose clients log the text of a denied hello. */
+    /** The frames are those of releases up to 0.4.0, whose clients log the text of a refused hello. */
     @Test
     void callerOfProtocolVersion1GetsARefusalInThatVersion() throws Exception {
         HostRecord server = connectClient(Duration.ofHours(1)).getReplica();
@@ -151,7 +151,22 @@ class RpcConnectionTest {
                 Unpooled.buffer().writeInt(0).writeByte(1).writeInt(9).writeByte(0));
 
         assertThat(channel.closeFuture().await(90, TimeUnit.SECONDS)).isTrue();
-        assertThat(ByteBufUtil.hexDump(response, 4, 6)).isEqualTo("01" + "00000009" + "04");
+        assertThat(ByteBufUtil.hexDump(response, 4, 6)).isEqualTo("01" + "00000009" + "05");
         assertThat(response.skipBytes(10).toString(StandardCharsets.UTF_8)).contains("upgrade the caller");
+    }
+
+    @Test
+    void serverThatClosesAtTheFirstFrameIsReportedAsAnEarlierRelease() throws IOException {
+        SslContext tls = PinnedTls.createServerContext(identity, key -> true);
+        Channel listener = transport.listen(new Address("127.0.0.1", 0), opened -> opened.pipeline()
+                .addLast(tls.newHandler(opened.alloc()), new SimpleChannelInboundHandler<ByteBuf>() {
+                    @Override
+                    protected void channelRead0(ChannelHandlerContext context, ByteBuf input) {
+                        context.close();
+                    }
+                }));
+        Address address = new Address("127.0.0.1", ((InetSocketAddress) listener.localAddress()).getPort());
+
+        callUntil(new RpcClient(transport, identity, new HostRecord(address, identity.getFingerprint()), null), "before 0.5.0, upgrade it");
     }
 }
