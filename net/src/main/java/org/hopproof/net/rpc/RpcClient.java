@@ -162,7 +162,8 @@ public final class RpcClient implements AutoCloseable {
     }
 
     private final class Connection extends FrameHandler {
-private boolean hasResponse;
+        private boolean hasResponse;
+
         Connection(Channel channel) {
             super(channel);
         }
@@ -207,7 +208,7 @@ private boolean hasResponse;
 
         @Override
         void handleFrame(int requestId, ByteBuf body) {
-hasResponse = true;
+            hasResponse = true;
             silentMillis = 0;
             RpcException.Code code = Binary.readEnum(body, RpcException.Code.class);
             if (code == RpcException.Code.PROGRESS) {
@@ -231,7 +232,12 @@ hasResponse = true;
         @Override
         public void channelInactive(ChannelHandlerContext context) throws Exception {
             super.channelInactive(context);
-            failConnection(channel, RpcException.createUnavailable("the connection was closed" + (hasResponse ? "" : " before any response; if it runs a release before 0.5.0, upgrade it")));
+            failConnection(
+                    channel,
+                    RpcException.createUnavailable("the connection was closed"
+                            + (hasResponse
+                                    ? ""
+                                    : " before any response; if it runs a release before 0.5.0, upgrade it")));
         }
 
         @Override

@@ -1,6 +1,5 @@
 package org.hopproof.net.rpc;
 
-import org.hopproof.net.RateLimiter;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.netty.buffer.ByteBuf;
@@ -27,6 +26,7 @@ import org.hopproof.net.Binary;
 import org.hopproof.net.Fingerprint;
 import org.hopproof.net.Identity;
 import org.hopproof.net.PinnedTls;
+import org.hopproof.net.RateLimiter;
 import org.hopproof.net.Transport;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -69,7 +69,7 @@ public final class RpcServer<M extends Enum<M>> extends FrameHandler {
     private static final long AUTHORIZATION_TIMEOUT_SECONDS = 20;
     private static final Duration CLIENT_IDLE_TIMEOUT = Duration.ofSeconds(60);
     private static final long PROGRESS_INTERVAL_MILLIS = 300;
-private static final long VERSION_WARNING_INTERVAL_SECONDS = 10;
+    private static final long VERSION_WARNING_INTERVAL_SECONDS = 10;
 
     /** What the connections of one listener share. */
     private record Listener<M>(
@@ -77,7 +77,8 @@ private static final long VERSION_WARNING_INTERVAL_SECONDS = 10;
             Function<Fingerprint, Session<M>> sessions,
             EventLoop replicaLoop,
             AtomicInteger unauthorizedCount,
-            TransferQueue transfers, RateLimiter versionWarnings,
+            TransferQueue transfers,
+            RateLimiter versionWarnings,
             Duration clientIdleTimeout) {}
 
     private final Listener<M> listener;
@@ -114,7 +115,13 @@ private static final long VERSION_WARNING_INTERVAL_SECONDS = 10;
             throws IOException {
         SslContext tls = PinnedTls.createServerContext(identity, fingerprint -> true);
         Listener<M> listener = new Listener<>(
-                methods, sessions, replicaLoop, new AtomicInteger(), new TransferQueue(), new RateLimiter(System::nanoTime, 1, 1), clientIdleTimeout);
+                methods,
+                sessions,
+                replicaLoop,
+                new AtomicInteger(),
+                new TransferQueue(),
+                new RateLimiter(System::nanoTime, 1, 1),
+                clientIdleTimeout);
         return transport.listen(address, channel -> new RpcServer<>(channel, listener).acceptConnection(tls));
     }
 
@@ -201,7 +208,8 @@ private static final long VERSION_WARNING_INTERVAL_SECONDS = 10;
             listener.versionWarnings().takeTokens(0, VERSION_WARNING_INTERVAL_SECONDS);
             LOGGER.warn("refused {}: {}", channel.remoteAddress(), text);
         }
-        isPaused = true; channel.config().setAutoRead(false);
+        isPaused = true;
+        channel.config().setAutoRead(false);
         writeFrame(version, requestId, RpcException.Code.MALFORMED, Unpooled.copiedBuffer(text, UTF_8))
                 .addListener(ChannelFutureListener.CLOSE);
     }

@@ -158,15 +158,19 @@ class RpcConnectionTest {
     @Test
     void serverThatClosesAtTheFirstFrameIsReportedAsAnEarlierRelease() throws IOException {
         SslContext tls = PinnedTls.createServerContext(identity, key -> true);
-        Channel listener = transport.listen(new Address("127.0.0.1", 0), opened -> opened.pipeline()
-                .addLast(tls.newHandler(opened.alloc()), new SimpleChannelInboundHandler<ByteBuf>() {
-                    @Override
-                    protected void channelRead0(ChannelHandlerContext context, ByteBuf input) {
-                        context.close();
-                    }
-                }));
+        Channel listener = transport.listen(
+                new Address("127.0.0.1", 0),
+                opened -> opened.pipeline()
+                        .addLast(tls.newHandler(opened.alloc()), new SimpleChannelInboundHandler<ByteBuf>() {
+                            @Override
+                            protected void channelRead0(ChannelHandlerContext context, ByteBuf input) {
+                                context.close();
+                            }
+                        }));
         Address address = new Address("127.0.0.1", ((InetSocketAddress) listener.localAddress()).getPort());
 
-        callUntil(new RpcClient(transport, identity, new HostRecord(address, identity.getFingerprint()), null), "before 0.5.0, upgrade it");
+        callUntil(
+                new RpcClient(transport, identity, new HostRecord(address, identity.getFingerprint()), null),
+                "before 0.5.0, upgrade it");
     }
 }
