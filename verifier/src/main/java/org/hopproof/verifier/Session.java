@@ -172,6 +172,7 @@ final class Session implements VerifierSession, RouteTable.Listener {
      * {@code linkIndex} on. A failure ends this session, and no other of the queue.
      */
     void applyUpdates(int kind, QueuedUpdate[] updates, int start, int end, int linkIndex) {
+        querier.cache().recordUse(loop.log.getNowMillis());
         try {
             for (int index = start; index < end && !isClosed; index++) {
                 if (kind == UpdateQueue.VERIFY) {
@@ -227,9 +228,11 @@ final class Session implements VerifierSession, RouteTable.Listener {
     }
 
     @Override
+    @SuppressWarnings("ReferenceEquality")
     public void onRouteResult(long routeId, Result result, boolean isFirstResult) {
         loop.counters.verdictCounts[result.verdict.ordinal()]++;
         loop.counters.reasonCounts[result.reason.ordinal()]++;
+        loop.counters.unwatchedRouteCount += result == RouteTable.TABLE_FULL ? 1 : 0;
         loop.counters.pushedChangeCount += isFirstResult ? 0 : 1;
         sendResult(routeId, result, isFirstResult);
     }

@@ -12,4 +12,5 @@ final class VerifierCounters {
     long leakingRouteCount;
     long blockedHopCount;
     long pushedChangeCount;
+    long unwatchedRouteCount;
 }

@@ -1,5 +1,6 @@
 package org.hopproof.verifier;
 
+import org.hopproof.verifier.cache.CacheMemory;
 import io.netty.channel.EventLoop;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -45,7 +46,7 @@ public final class VerifierGroup {
 
     final List<VerifierLoop> loops = new CopyOnWriteArrayList<>();
     private final HeapBudget heapBudget = new HeapBudget(Runtime.getRuntime().maxMemory());
-    final MemoryLimit answerMemory = createLimit(ANSWER_HEAP_SHARE);
+    final CacheMemory answerMemory = new CacheMemory(createLimit(ANSWER_HEAP_SHARE));
     final Supplier<LogView> viewSupplier;
     final Clock clock;
     final MemoryLimit routeMemory = createLimit(ROUTE_HEAP_SHARE);
@@ -144,6 +145,8 @@ public final class VerifierGroup {
                 sumCounter(loop -> loop.counters.pushedChangeCount),
                 answerMemory.getUsedBytes(),
                 routeMemory.getUsedBytes(),
+                Math.max(0, routeMemory.getFreeBytes()),
+                sumCounter(loop -> loop.counters.unwatchedRouteCount),
                 connectedHostCount,
                 sumByLabel(verdicts, loop -> loop.counters.lookupCounts),
                 sumCounter(loop -> loop.counters.provenLeakCount),

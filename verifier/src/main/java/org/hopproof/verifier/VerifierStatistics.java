@@ -11,7 +11,9 @@ import java.util.Map;
  * @param leakingRoutes the watched routes that have one now
  * @param blockedHops how often a hop entered a {@link WatchedTable#listBlockedHops} list
  * @param reasons those of {@code verdicts} that are not Valid, by reason; {@code timeout} counts the missed deadlines
- * @param watchedRouteBytes an upper bound on the memory of the watched routes
+ * @param watchedRouteBytes the memory of the watched routes
+ * @param freeRouteBytes what further watched routes may take; at 0 they are refused
+ * @param unwatchedRoutes the announcements that were refused at a limit of watched routes
  */
 public record VerifierStatistics(
         Map<String, Long> verdicts,
@@ -23,6 +25,8 @@ public record VerifierStatistics(
         long pushedChanges,
         long answerCacheBytes,
         long watchedRouteBytes,
+        long freeRouteBytes,
+        long unwatchedRoutes,
         int connectedHosts,
         Map<String, Long> lookups,
         long provenLeaks,

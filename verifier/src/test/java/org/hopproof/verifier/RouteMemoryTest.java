@@ -44,6 +44,8 @@ class RouteMemoryTest extends SimulationTestBase {
             assertThat(federation.group.getStatistics(0).watchedRouteBytes()).isLessThan(4 * FREE_BYTES);
             route++;
         }
+        assertThat(federation.group.getStatistics(0).freeRouteBytes()).isZero();
+        assertThat(federation.group.getStatistics(0).unwatchedRoutes()).isOne();
         otherBytes.set(0);
 
         assertThat(route).isPositive();

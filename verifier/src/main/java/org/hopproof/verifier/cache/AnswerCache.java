@@ -1,5 +1,6 @@
 package org.hopproof.verifier.cache;
 
+import java.util.function.IntPredicate;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.lang.invoke.MethodHandles;
@@ -62,16 +63,27 @@ public final class AnswerCache {
     private static final int INITIAL_CAPACITY = 32;
 
     final StampedLock lock = new StampedLock();
-    private final @Nullable MemoryLimit memoryLimit;
+    private final @Nullable CacheMemory memory;
     private volatile long[] table = new long[INITIAL_CAPACITY * STRIDE];
     private final LinkDetails details = new LinkDetails();
     private final UnpairedClaims claims = new UnpairedClaims();
     private long reportedBytes;
 
-    /** Without {@code memoryLimit} the cache is a temporary one, and its memory is not counted. */
-    public AnswerCache(@Nullable MemoryLimit memoryLimit) {
-        this.memoryLimit = memoryLimit;
+    /** Read and written without the lock; a race only repeats a report. */
+    private long useMillis = Long.MIN_VALUE / 2;
+
+    /** Without {@code memory} the cache is a temporary one, and its memory is not counted. */
+    public AnswerCache(@Nullable CacheMemory memory) {
+        this.memory = memory;
         reportMemory();
+    }
+
+    /** Records that the cache's network is busy. Thread-safe. */
+    public void recordUse(long nowMillis) {
+        if (nowMillis - useMillis >= CacheMemory.USE_RESOLUTION_MILLIS && memory != null) {
+            useMillis = nowMillis;
+            memory.recordUse(this, nowMillis);
+        }
     }
 
     public static long getKey(int asn, int otherAsn) {
@@ -240,13 +252,31 @@ public final class AnswerCache {
 
     /** Evicts every second link that has no question in flight. */
     public void evictLinks() {
-        long[] old = table;
-        long[] entries = new long[old.length];
-        IntArrayList retainedIds = new IntArrayList();
         int parity = ThreadLocalRandom.current().nextInt(2);
+        retainLinks(table.length / STRIDE, linkNumber -> (linkNumber & 1) == parity);
+    }
+
+    /** Removes every link that has no question in flight, and returns their memory. */
+    void removeLinks() {
+        long[] entries = table;
+        int pendingCount = 0;
+        for (int entry = 0; entry < entries.length; entry += STRIDE) {
+            pendingCount += (entries[entry + STATE] & PENDING_MASK) == 0 ? 0 : 1;
+        }
+        int capacity = Math.max(INITIAL_CAPACITY, 4 * Integer.highestOneBit(pendingCount));
+        retainLinks(Math.min(capacity, entries.length / STRIDE), linkNumber -> false);
+        reportMemory();
+    }
+
+    /** Keeps the links with a question in flight. The others are numbered from 0 for {@code isRetained}. */
+    private void retainLinks(int capacity, IntPredicate isRetained) {
+        long[] old = table;
+        long[] entries = new long[capacity * STRIDE];
+        IntArrayList retainedIds = new IntArrayList();
+        int linkNumber = 0;
         for (int entry = 0; entry < old.length; entry += STRIDE) {
             long state = old[entry + STATE];
-            if (old[entry] != 0 && ((state & PENDING_MASK) != 0 || (parity++ & 1) == 0)) {
+            if (old[entry] != 0 && ((state & PENDING_MASK) != 0 || isRetained.test(linkNumber++))) {
                 entries[copyEntry(old, entry, entries) + STATE] = (state & ~DETAILS_MASK) | 2L * retainedIds.size();
                 retainedIds.add((int) state & DETAILS_MASK);
             }
@@ -269,8 +299,8 @@ public final class AnswerCache {
         // Growth doubles the cache, and an eviction then needs a copy of that.
         if (capacity >= MAX_CAPACITY
                 || (capacity >= GUARANTEED_CAPACITY
-                        && memoryLimit != null
-                        && memoryLimit.getFreeBytes() < 3 * reportedBytes)) {
+                        && memory != null
+                        && !memory.reclaimBytes(3 * reportedBytes, useMillis))) {
             evictLinks();
             if (details.getLinkCount() < getMaxLinkCount() / 8 * 7) {
                 return;
@@ -288,9 +318,9 @@ public final class AnswerCache {
     }
 
     private void reportMemory() {
-        if (memoryLimit != null) {
+        if (memory != null) {
             long bytes = (long) Long.BYTES * table.length + (long) LinkDetails.BYTES_PER_LINK * getMaxLinkCount();
-            memoryLimit.addUsage(bytes - reportedBytes);
+            memory.limit.addUsage(bytes - reportedBytes);
             reportedBytes = bytes;
         }
     }

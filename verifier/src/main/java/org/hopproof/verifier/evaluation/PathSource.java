@@ -9,10 +9,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Stores paths, has them evaluated on behalf of one network, and receives their results. Confined to one event loop. */
 public abstract class PathSource {
-    /** Counts the evaluations that wait for their result. The sources of one client share it. */
-    public static final class Backlog {
-        int size;
-    }
+    /** Identifies a session's queue for the window of questions. The sources of one session share it. */
+    public static final class Backlog {}
 
     protected final OwnPolicy ownPolicy;
     protected final Querier querier;

@@ -232,6 +232,7 @@ public final class Pipeline implements Waiters {
             if (scheduler.deferEvaluation()) {
                 return false;
             }
+            source.querier.cache().recordUse(log.getNowMillis());
             lock.lockCache(source.querier.cache());
             // Another event loop may have written an answer since the first read, and no outcome would wake its waiter.
             return (links.reloadIfOutdated(index, source.querier.cache(), log.getDirectory())

@@ -74,11 +74,6 @@ public final class QuestionDispatcher {
         return source.getWindowSize() - counters.openLookupCount;
     }
 
-    /** Returns whether the open lookups exceed the relays' window by less than half of it. */
-    public boolean hasLookupReserve() {
-        return getFreeLookupCount() > -source.getWindowSize() / 2;
-    }
-
     /** Returns the round trip to the network at {@code index}, or 0 if it cannot be asked. */
     public int getRoundTripMillis(int index) {
         Directory directory = log.getDirectory();

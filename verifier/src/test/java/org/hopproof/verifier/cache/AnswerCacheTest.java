@@ -2,6 +2,7 @@ package org.hopproof.verifier.cache;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Collections;
 import java.util.concurrent.ExecutorService;
@@ -17,7 +18,7 @@ class AnswerCacheTest {
     @Test
     void fullTableOfLinksFitsInSixteenMebibytes() {
         MemoryLimit memory = new MemoryLimit(Long.MAX_VALUE);
-        AnswerCache cache = new AnswerCache(memory);
+        AnswerCache cache = new AnswerCache(new CacheMemory(memory));
         for (int asn = 1; asn <= 160_000; asn++) {
             addLink(cache, asn);
         }
@@ -32,7 +33,7 @@ class AnswerCacheTest {
     @Test
     void noNumberOfLinksTakesOver202BytesForEach() {
         MemoryLimit memory = new MemoryLimit(Long.MAX_VALUE);
-        AnswerCache cache = new AnswerCache(memory);
+        AnswerCache cache = new AnswerCache(new CacheMemory(memory));
         for (int asn = 1; asn <= 400_000; asn++) {
             addLink(cache, asn);
             assertThat(memory.getUsedBytes()).isLessThanOrEqualTo(202L * Math.max(asn, 32));
@@ -42,7 +43,7 @@ class AnswerCacheTest {
     @Test
     void exhaustedMemoryEvictsLinksButNeverOneWithAQuestionInFlight() {
         MemoryLimit memory = new MemoryLimit(0);
-        AnswerCache cache = new AnswerCache(memory);
+        AnswerCache cache = new AnswerCache(new CacheMemory(memory));
         for (int asn = 1; asn <= 50_000; asn++) {
             int end = addLink(cache, asn);
             if (asn <= 100) {
@@ -66,12 +67,33 @@ class AnswerCacheTest {
     void cacheAndItsCopyDuringAnEvictionStayWithinTheLimit() {
         long limitBytes = 3 << 20;
         MemoryLimit memory = new MemoryLimit(limitBytes);
-        AnswerCache cache = new AnswerCache(memory);
+        AnswerCache cache = new AnswerCache(new CacheMemory(memory));
         for (int asn = 1; asn <= 100_000; asn++) {
             addLink(cache, asn);
         }
 
         assertThat(memory.getUsedBytes()).isBetween(limitBytes / 4, limitBytes / 2);
+    }
+
+    @Test
+    void idleCachesGiveWayToABusyOneButKeepTheirQuestionsInFlight() {
+        CacheMemory memory = new CacheMemory(new MemoryLimit(8 << 20));
+        List<AnswerCache> idleCaches =
+                IntStream.range(0, 40).mapToObj(index -> fillCache(memory, 2_000, 0)).toList();
+        AnswerCache oldest = idleCaches.get(0);
+        oldest.setFlags(oldest.findEnd(5, HUB), AnswerCache.LOOKING_UP, true);
+        oldest.addWaiter(oldest.findEnd(5, HUB), 77);
+        idleCaches.get(1).recordUse(9_900);
+
+        AnswerCache busy = fillCache(memory, 20_000, 10_000);
+
+        assertThat(busy.getLinkCount()).isEqualTo(20_000);
+        assertThat(idleCaches.get(1).getLinkCount()).isEqualTo(2_000);
+        assertThat(memory.getUsedBytes()).isLessThan(8 << 20);
+        LongArrayList waiters = new LongArrayList();
+        oldest.removeWaiters(oldest.findEnd(5, HUB), waiters);
+        assertThat(waiters.toLongArray()).containsExactly(77);
+        assertThat(oldest.getLinkCount()).isOne();
     }
 
     @Test
@@ -99,6 +121,15 @@ class AnswerCacheTest {
         executor.shutdown();
 
         assertThat(IntStream.rangeClosed(1, linkCount).map(addCounts::get)).containsOnly(1);
+    }
+
+    private static AnswerCache fillCache(CacheMemory memory, int linkCount, long nowMillis) {
+        AnswerCache cache = new AnswerCache(memory);
+        cache.recordUse(nowMillis);
+        for (int asn = 1; asn <= linkCount; asn++) {
+            addLink(cache, asn);
+        }
+        return cache;
     }
 
     private static int addLink(AnswerCache cache, int asn) {
