@@ -1,5 +1,6 @@
 package org.hopproof.verifier;
 
+import java.util.Arrays;
 import org.hopproof.core.path.NormalizedPath;
 import org.hopproof.verifier.cache.LinkBatch;
 import org.hopproof.verifier.cache.MemoryLimit;
@@ -30,6 +31,7 @@ final class UpdateQueue {
     private final int[] runStarts = new int[CAPACITY + 1];
 
     private Session[] sessions = new Session[CAPACITY];
+    private int batchCount;
     private int runCount;
     private int size;
     private boolean isMemoryExhausted;
@@ -98,8 +100,10 @@ final class UpdateQueue {
             }
         } finally {
             links.clear();
-            // A new array is in the young generation, where storing a reference needs no memory fence.
-            sessions = new Session[CAPACITY];
+            Arrays.fill(sessions, 0, runCount, null);
+            if (++batchCount % LinkBatch.BATCHES_PER_ARRAY == 0) {
+                sessions = new Session[CAPACITY];
+            }
             runCount = 0;
             size = 0;
         }

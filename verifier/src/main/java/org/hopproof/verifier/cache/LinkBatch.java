@@ -13,6 +13,12 @@ import org.hopproof.log.directory.Directory;
 public final class LinkBatch {
     public static final int CAPACITY = 64;
 
+    /**
+     * Under G1, storing a reference in an old array costs a memory fence, which waits for earlier cache misses. An array that
+     * is replaced after this many batches stays young under load.
+     */
+    public static final int BATCHES_PER_ARRAY = 256;
+
     /** By path, its first hop in the arrays below. The last element ends the last path. */
     private final int[] firstHops = new int[CAPACITY + 1];
 
@@ -21,6 +27,7 @@ public final class LinkBatch {
 
     private AnswerCache[] caches = new AnswerCache[CAPACITY];
     private long[][] tables = new long[CAPACITY][];
+    private int batchCount;
     private int runCount;
     private int size;
 
@@ -40,12 +47,13 @@ public final class LinkBatch {
 
     /** Ends the batch, and its references to the caches. */
     public void clear() {
-        if (size > 0) {
-            // New arrays are in the young generation, where storing a reference needs no memory fence.
+        Arrays.fill(caches, 0, runCount, null);
+        Arrays.fill(tables, 0, runCount, null);
+        runCount = 0;
+        size = 0;
+        if (++batchCount % BATCHES_PER_ARRAY == 0) {
             caches = new AnswerCache[CAPACITY];
             tables = new long[CAPACITY][];
-            runCount = 0;
-            size = 0;
         }
     }
 

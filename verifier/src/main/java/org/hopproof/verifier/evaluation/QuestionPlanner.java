@@ -25,6 +25,8 @@ final class QuestionPlanner {
     /** A peering takes a further round after a new epoch, a new token, or a wait for another event loop's question. */
     private static final int MAX_CLAIM_ROUND_COUNT = 5;
 
+    private static final Reason[] REASONS = Reason.values();
+
     private final PathEvaluator evaluator;
     private final AnswerFetcher fetcher;
     private final Evaluation evaluation;
@@ -37,8 +39,8 @@ final class QuestionPlanner {
     /** By the index of an end, the value of {@link #planNumber} when it was last fetched. */
     private final long[] fetchedPlans;
 
-    /** By the index of an end, why it got no answer when it was last fetched. */
-    private final Reason[] causes;
+    /** By the index of an end, the ordinal of why it got no answer when it was last fetched. */
+    private final byte[] causes;
 
     /** By the index of an end, whether back pressure held back its question when it was last fetched. */
     private final boolean[] blockedEnds;
@@ -56,7 +58,7 @@ final class QuestionPlanner {
         result = evaluator.result;
         words = evaluator.words;
         fetchedPlans = new long[words.length];
-        causes = new Reason[words.length];
+        causes = new byte[words.length];
         blockedEnds = new boolean[words.length];
     }
 
@@ -156,7 +158,7 @@ final class QuestionPlanner {
     }
 
     private Reason getCause(int endIndex) {
-        return fetchedPlans[endIndex] == planNumber ? causes[endIndex] : Reason.NONE;
+        return fetchedPlans[endIndex] == planNumber ? REASONS[causes[endIndex]] : Reason.NONE;
     }
 
     /** Tries the sealed answers first. Then asks both ends again if their claims were not lately tried together, or were withheld and this route has new tokens. */
@@ -223,7 +225,7 @@ final class QuestionPlanner {
             Reason cause = fetcher.fetchAnswer(endIndex, words, false);
             blockedEnds[endIndex] = evaluation.isBlocked;
             evaluation.isBlocked |= wasBlocked;
-            causes[endIndex] = cause;
+            causes[endIndex] = (byte) cause.ordinal();
             hasRefusal |= cause == Reason.BUDGET_EXCEEDED;
             recordCause(endIndex >> 1, cause);
             if (fetcher.exclusionEpoch != 0) {

@@ -42,7 +42,10 @@ public final class QueuedUpdate {
         if (attributes.communities.length > Math.max(length, MAX_RETAINED_LENGTH)) {
             attributes.communities = new int[MAX_RETAINED_LENGTH];
         }
-        System.arraycopy(update.communities, 0, attributes.resizeCommunities(update.communityCount), 0, length);
+        int[] communities = attributes.resizeCommunities(update.communityCount);
+        if (length > 0) {
+            System.arraycopy(update.communities, 0, communities, 0, length);
+        }
         return null;
     }
 }
