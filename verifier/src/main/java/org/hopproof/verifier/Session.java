@@ -1,20 +1,18 @@
 package org.hopproof.verifier;
 
-import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import org.hopproof.core.path.NormalizedPath;
 import org.hopproof.core.path.Update;
 import org.hopproof.core.verdict.Reason;
 import org.hopproof.core.verdict.Result;
 import org.hopproof.core.verdict.Verdict;
-import org.hopproof.verifier.cache.AnswerCache;
+import org.hopproof.verifier.cache.LinkBatch;
 import org.hopproof.verifier.evaluation.Evaluation;
 import org.hopproof.verifier.evaluation.PathSource;
 import org.hopproof.verifier.fetch.EvidenceCollector;
 import org.hopproof.verifier.fetch.LogReader;
 import org.hopproof.verifier.fetch.Querier;
-import org.hopproof.verifier.path.PathEncoder;
-import org.hopproof.verifier.path.QueuedUpdate;
 import org.hopproof.verifier.watch.RouteTable;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -39,6 +37,7 @@ final class Session implements VerifierSession, RouteTable.Listener {
     private @Nullable RouteTable table;
     private boolean isInBatch;
     private long arrivalMillis;
+    private int submittedCount;
     private boolean isFlushPending;
     private boolean isClosed;
 
@@ -54,16 +53,27 @@ final class Session implements VerifierSession, RouteTable.Listener {
     @Override
     public void verify(long requestId, Update update, boolean withEvidence) {
         recordArrival();
-        QueuedUpdate entry = loop.updates.getNextEntry();
-        String error = loadEntry(entry, requestId, update);
-        if (error != null) {
-            completeRequest(requestId, Result.refuse(Reason.MALFORMED_PATH, error));
-        } else if (withEvidence) {
-            submitRequest(createRequestTable(EvidenceCollector.createQuerier(entry.path, querier)), entry);
-        } else {
-            loop.updates.addUpdate(this, UpdateQueue.VERIFY);
+        querier.cache().recordUse(loop.log.getNowMillis());
+        NormalizedPath path = loop.pipeline.getScratchPath();
+        String error = path.loadUpdate(update, querier.asn());
+        Result result = error != null
+                ? Result.refuse(Reason.MALFORMED_PATH, error)
+                : withEvidence ? null : loop.pipeline.readScratchPath(requests);
+        if (result != null) {
+            completeRequest(requestId, result);
+            return;
         }
-        endCall();
+        if (requests.isFull()) {
+            requests = createRequestTable(querier);
+        }
+        RequestTable target =
+                withEvidence ? createRequestTable(EvidenceCollector.createQuerier(path, querier)) : requests;
+        loop.encoder.encodePath(path, update);
+        loop.pipeline.submitPath(
+                target, target.addRequest(requestId, loop.encoder), arrivalMillis, Evaluation.FOREGROUND);
+        if (!isInBatch || ++submittedCount % LinkBatch.CAPACITY == 0) {
+            loop.updates.runUpdates();
+        }
     }
 
     @Override
@@ -83,23 +93,9 @@ final class Session implements VerifierSession, RouteTable.Listener {
             verifier.addTableCount(clientName, 1);
         }
         RouteTable target = table;
-        QueuedUpdate entry = loop.updates.getNextEntry();
-        String error = loadEntry(entry, routeId, update);
-        if (error != null) {
-            loop.updates.addUpdate(this, UpdateQueue.WITHDRAW);
-            loop.updates.runUpdates();
-            if (!isClosed) {
-                target.refuseMalformedRoute(routeId, update, error);
-            }
-        } else {
-            entry.key = PathEncoder.hashPath(entry.path, update);
-            entry.isMemoryExhausted = loop.updates.isMemoryExhausted();
-            // A refusal at a limit is reported during the call, and so is the repetition of a held leak.
-            boolean isAppliedAtOnce = entry.isMemoryExhausted || target.isNearlyFull() || !loop.log.isUsable();
-            loop.updates.addUpdate(this, UpdateQueue.ANNOUNCE);
-            if (isAppliedAtOnce) {
-                loop.updates.runUpdates();
-            }
+        String error = loop.updates.addAnnouncement(target, routeId, update, arrivalMillis);
+        if (error != null && !isClosed) {
+            target.refuseMalformedRoute(routeId, update, error);
         }
         endCall();
     }
@@ -121,8 +117,7 @@ final class Session implements VerifierSession, RouteTable.Listener {
     public void withdraw(long routeId) {
         if (table != null) {
             recordArrival();
-            loop.updates.getNextEntry().id = routeId;
-            loop.updates.addUpdate(this, UpdateQueue.WITHDRAW);
+            loop.updates.addWithdrawal(table, routeId);
             endCall();
         }
     }
@@ -156,68 +151,6 @@ final class Session implements VerifierSession, RouteTable.Listener {
             table = null;
             verifier.addTableCount(clientName, -1);
         }
-    }
-
-    AnswerCache getCache() {
-        return querier.cache();
-    }
-
-    /** See {@link RouteTable#prefetchRoutes}. */
-    int prefetchRoutes(int level, boolean isAnnouncement, QueuedUpdate[] updates, int start, int end) {
-        return table == null ? 0 : table.prefetchRoutes(level, isAnnouncement, updates, start, end);
-    }
-
-    /**
-     * Applies a range of {@code updates} of one {@code kind}. The links of requests are in the pipeline's batch, from
-     * {@code linkIndex} on. A failure ends this session, and no other of the queue.
-     */
-    void applyUpdates(int kind, QueuedUpdate[] updates, int start, int end, int linkIndex) {
-        querier.cache().recordUse(loop.log.getNowMillis());
-        try {
-            for (int index = start; index < end && !isClosed; index++) {
-                if (kind == UpdateQueue.VERIFY) {
-                    applyRequest(updates[index], linkIndex + index - start);
-                } else if (kind == UpdateQueue.ANNOUNCE) {
-                    Objects.requireNonNull(table).announceRoute(updates[index]);
-                } else {
-                    Objects.requireNonNull(table).withdrawRoute(updates[index].id);
-                }
-            }
-        } catch (RuntimeException e) {
-            LOG.error("an update of the client '{}' failed", clientName, e);
-            onTableAbort("the node failed to process an update; see its log");
-        }
-    }
-
-    /** Follows the application of the whole queue, for a range of announcements. */
-    void deliverStoredResults(QueuedUpdate[] updates, int start, int end) {
-        for (int index = start; index < end && table != null; index++) {
-            table.deliverStoredResult(updates[index]);
-        }
-    }
-
-    private void applyRequest(QueuedUpdate entry, int linkIndex) {
-        Result result = loop.pipeline.readPath(requests, entry.path, linkIndex);
-        if (result != null) {
-            completeRequest(entry.id, result);
-            return;
-        }
-        if (requests.isFull()) {
-            requests = createRequestTable(querier);
-        }
-        submitRequest(requests, entry);
-    }
-
-    private void submitRequest(RequestTable target, QueuedUpdate entry) {
-        loop.encoder.encodePath(entry.path, entry.attributes);
-        loop.pipeline.submitPath(
-                target, target.addRequest(entry.id, loop.encoder), entry.arrivalMillis, Evaluation.FOREGROUND);
-    }
-
-    private @Nullable String loadEntry(QueuedUpdate entry, long entryId, Update update) {
-        entry.id = entryId;
-        entry.arrivalMillis = arrivalMillis;
-        return entry.loadUpdate(update, querier.asn());
     }
 
     void completeRequest(long requestId, Result result) {

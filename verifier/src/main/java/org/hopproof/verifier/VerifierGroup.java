@@ -1,6 +1,5 @@
 package org.hopproof.verifier;
 
-import org.hopproof.verifier.cache.CacheMemory;
 import io.netty.channel.EventLoop;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -25,6 +24,7 @@ import org.hopproof.log.directory.Directory;
 import org.hopproof.net.Clock;
 import org.hopproof.transport.QuestionSender;
 import org.hopproof.transport.SealedAnswerSource;
+import org.hopproof.verifier.cache.CacheMemory;
 import org.hopproof.verifier.cache.HeapBudget;
 import org.hopproof.verifier.cache.MemoryLimit;
 import org.hopproof.verifier.evaluation.OwnPolicy;

@@ -12,6 +12,7 @@ import org.hopproof.verifier.evaluation.Pipeline;
 import org.hopproof.verifier.fetch.AnswerSources;
 import org.hopproof.verifier.fetch.LogReader;
 import org.hopproof.verifier.path.PathEncoder;
+import org.hopproof.verifier.watch.UpdateQueue;
 import org.hopproof.verifier.watch.WatchScheduler;
 
 /** What the verifiers on one event loop share: transport, timers and scratch space, and no answer. Confined to that loop. */
@@ -48,8 +49,8 @@ final class VerifierLoop {
         outboxes = new LongArrayList[loopCount];
         long maxWaitingBytes = (long) (Runtime.getRuntime().maxMemory() * WAITING_HEAP_SHARE / loopCount);
         pipeline = new Pipeline(loops.size(), log, sources, aspaSupplier, this::forwardMessage, maxWaitingBytes);
-        updates = new UpdateQueue(log, pipeline, routeMemory);
         watcher = new WatchScheduler(eventLoop, log, pipeline, aspaSupplier, routeMemory);
+        updates = new UpdateQueue(watcher);
     }
 
     void scheduleFlush(Session session) {

@@ -3,13 +3,13 @@ package org.hopproof.verifier;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.hopproof.verifier.SimulatedFederation.createSealedPath;
 
-import org.hopproof.core.verdict.HopType;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.hopproof.core.path.Role;
 import org.hopproof.core.path.Update;
 import org.hopproof.core.policy.Policy;
+import org.hopproof.core.verdict.HopType;
 import org.hopproof.core.verdict.Reason;
 import org.hopproof.core.verdict.Result;
 import org.hopproof.core.verdict.Verdict;
@@ -39,6 +39,26 @@ class UpdateBatchTest extends SimulationTestBase {
 
         assertThat(results).containsExactly("2 INVALID", "4 VALID", "5 REFUSED");
         assertThat(federation.group.getStatistics(0).watchedRoutes()).isEqualTo(4);
+    }
+
+    @Test
+    void routesThatDifferOnlyInTheirRoleOrTokensDoNotShareAResult() {
+        federation.provers.values().forEach(prover -> prover.behavior = SimulatedProver.Behavior.EXHAUSTED);
+        Update tagged = createSealedPath(WEST, ORIGIN);
+        Update fromPeer = tagged.copy();
+        fromPeer.role = Role.PEER;
+
+        router.session.beginBatch(federation.getMonotonicNanos());
+        router.session.announce(0, createPath(WEST, ORIGIN));
+        router.session.announce(1, tagged);
+        router.session.announce(2, tagged);
+        router.session.announce(3, fromPeer);
+        router.session.endBatch();
+
+        assertThat(router.waitForResult(1).verdict).isEqualTo(Verdict.VALID);
+        assertThat(router.waitForResult(2).verdict).isEqualTo(Verdict.VALID);
+        assertThat(router.waitForResult(3).reason).isEqualTo(Reason.NO_COMMITMENT);
+        assertThat(federation.relay.lookupCount).isOne();
     }
 
     @Test
@@ -95,14 +115,14 @@ class UpdateBatchTest extends SimulationTestBase {
     @Test
     void storedResultEndsWithAChangeOfTheOwnCustomers() {
         List<Result> results = new ArrayList<>();
-        VerifierSession session = federation.createVerifier(WEST).openSession((id, result) -> results.add(result.copy()));
+        VerifierSession session =
+                federation.createVerifier(WEST).openSession((id, result) -> results.add(result.copy()));
         session.announce(0, Update.of(Role.UNSPECIFIED, ORIGIN));
 
         federation.provers.get(WEST).replaceCustomers(new Policy(WEST, NONE, listAsns(EAST), listAsns(ORIGIN)));
         session.announce(1, Update.of(Role.UNSPECIFIED, ORIGIN));
 
-        assertThat(results.stream().map(result -> result.getHopType(0)))
-                .containsExactly(HopType.UNLISTED, HopType.UP);
+        assertThat(results.stream().map(result -> result.getHopType(0))).containsExactly(HopType.UNLISTED, HopType.UP);
     }
 
     private static List<Integer> listCitedEpochs(Result result) {

@@ -90,6 +90,7 @@ public record HostStatus(
         LeakStatus leaks = services.leaks().getStatus();
         Replication replication = Replication.read(host.getProvers());
         TransportStatus transport = host.getTransportStatus();
+        HostStatistics statistics = host.getStatistics();
         return new HostStatus(
                 problems.isEmpty(),
                 problems,
@@ -98,6 +99,7 @@ public record HostStatus(
                         .addReplication(replication)
                         .addAspa(aspa)
                         .addLeaks(leaks)
+                        .addVerifier(statistics.verifier())
                         .toList(),
                 host.getIdentity().getFingerprint(),
                 tlsOnly,
@@ -111,7 +113,7 @@ public record HostStatus(
                 RouterSummary.read(host, services.routers().get()),
                 aspa,
                 leaks,
-                host.getStatistics());
+                statistics);
     }
 
     /** Returns why the host cannot both verify routes and answer for all its networks; empty when it is ready. */

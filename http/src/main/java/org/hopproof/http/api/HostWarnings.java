@@ -5,6 +5,7 @@ import java.util.List;
 import org.hopproof.leaks.LeakStatus;
 import org.hopproof.leaks.aspa.AspaStatus;
 import org.hopproof.transport.TransportStatus;
+import org.hopproof.verifier.VerifierStatistics;
 
 /** Collects what needs an operator's attention on a host that may still be ready. Not thread-safe. */
 final class HostWarnings {
@@ -60,6 +61,14 @@ final class HostWarnings {
         }
         if (leaks.historyError() != null) {
             warnings.add("incidents are not being saved: " + leaks.historyError());
+        }
+        return this;
+    }
+
+    HostWarnings addVerifier(VerifierStatistics verifier) {
+        if (verifier.freeRouteBytes() == 0) {
+            warnings.add("the node holds its limit of watched routes (" + verifier.watchedRoutes()
+                    + "), so further routes get no verdict; enlarge the heap");
         }
         return this;
     }

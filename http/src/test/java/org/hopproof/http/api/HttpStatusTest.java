@@ -39,6 +39,16 @@ class HttpStatusTest extends HttpTestBase {
     }
 
     @Test
+    void statusWarnsWhileTheMemoryForWatchedRoutesIsUsedUp() throws Exception {
+        String warning = "limit of watched routes";
+        assertThat(getText("/status")).doesNotContain(warning);
+
+        fixture.host.getHeapBudget().addUsage(Runtime.getRuntime()::maxMemory);
+
+        assertThat(getText("/status")).contains(warning);
+    }
+
+    @Test
     void metricsCredentialOpensOnlyTheMetrics() throws Exception {
         String credential = Json.MAPPER
                 .readTree(

@@ -1,12 +1,12 @@
 package org.hopproof.verifier.cache;
 
-import java.util.function.IntPredicate;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.locks.StampedLock;
+import java.util.function.IntPredicate;
 import org.hopproof.core.crypto.SecretHash;
 import org.hopproof.core.verdict.Answer;
 import org.jspecify.annotations.Nullable;

@@ -84,6 +84,22 @@ public final class LinkBatch {
         clearOutdatedAnswers(0, firstHops[size], directory);
     }
 
+    /**
+     * Makes one path that of index 0, and reads it as {@link #loadWords} would. The batch must be empty, and stays so. For a
+     * cache that the core's caches hold, this takes two thirds of the time of a batch.
+     */
+    public void loadSinglePath(AnswerCache cache, int[] asns, int hopCount, Directory directory) {
+        if (hopCount > runs.length) {
+            growArrays(2 * hopCount);
+        }
+        long[] table = cache.getEntries();
+        for (int hop = 0; hop < hopCount; hop++) {
+            int homeEntry = AnswerCache.getHomeEntry(table, AnswerCache.getKey(asns[hop], asns[hop + 1]));
+            AnswerCache.loadLink(table, homeEntry, asns[hop], asns[hop + 1], words, 2 * hop);
+        }
+        clearOutdatedAnswers(0, hopCount, directory);
+    }
+
     /** Reads a path again if {@code cache}, which the caller has locked, may have newer words. Returns whether it did. */
     public boolean reloadIfOutdated(int index, AnswerCache cache, Directory directory) {
         int firstHop = firstHops[index];

@@ -66,7 +66,8 @@ final class LinkDetails {
         if (pages[page] == null) {
             pages[page] = new long[STRIDE << PAGE_SHIFT];
         }
-        // The fields are zero already. But the first question reads them, and a load need not wait for a stored word's line.
+        // The fields are zero already. But the first question reads them, and a load need not wait for a stored word's
+        // line.
         for (int field = 0; field < 2 * STRIDE; field++) {
             pages[page][getOffset(endCount) + field] = 0;
         }

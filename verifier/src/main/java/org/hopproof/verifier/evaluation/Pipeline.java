@@ -101,16 +101,16 @@ public final class Pipeline implements Waiters {
         return scheduler;
     }
 
-    /** Returns the batch that a caller may fill and use, and must clear before the stages run again. */
-    public LinkBatch getLinks() {
-        return links;
+    /** Returns the path that a caller may fill and use until the stages run again. */
+    public NormalizedPath getScratchPath() {
+        return evaluation.path;
     }
 
-    /** Returns the reused result of {@code path}, which is at {@code index} of {@link #getLinks}, or null if the cache does not decide it. */
-    public @Nullable Result readPath(PathSource source, NormalizedPath path, int index) {
-        evaluation.path.setRole(path.getRole());
-        evaluation.path.copyAsns(path.asns, 0, path.length);
-        return evaluator.readPath(source, links, index) ? evaluator.result : null;
+    /** Returns the reused result of the scratch path if the cache decides it, and otherwise null. */
+    public @Nullable Result readScratchPath(PathSource source) {
+        NormalizedPath path = evaluation.path;
+        links.loadSinglePath(source.querier.cache(), path.asns, path.getHopCount(), log.getDirectory());
+        return evaluator.readPath(source, links, 0) ? evaluator.result : null;
     }
 
     /**

@@ -3,6 +3,7 @@ package org.hopproof.verifier.path;
 import java.util.Arrays;
 import org.hopproof.core.HashSlots;
 import org.hopproof.core.crypto.SecretHash;
+import org.hopproof.core.path.NormalizedPath;
 import org.hopproof.verifier.cache.MemoryLimit;
 
 /**
@@ -30,6 +31,7 @@ public final class SharedTokens {
     private static final int BYTES_PER_ENTRY = STRIDE * Integer.BYTES + 26;
 
     private final MemoryLimit memory;
+    private final int[] hashes = new int[NormalizedPath.MAX_LENGTH];
     private HashSlots slots = new HashSlots();
     private int[][] pages = {};
     private int endId = NO_TOKENS + 1;
@@ -57,13 +59,22 @@ public final class SharedTokens {
     /** Replaces the tokens of {@code hopCount} hops in {@code record}, from {@code offset} on, by as many ids. */
     void acquireHops(int[] record, int offset, int hopCount) {
         slots.ensureCapacity(entryCount + hopCount);
+        for (int hop = 0; hop < hopCount; hop++) {
+            hashes[hop] = hashHop(record, offset + HOP_SIZE * hop);
+        }
         int sum = 0;
         for (int hop = 0; hop < hopCount; hop++) {
-            sum += slots.prefetchSlot(hashHop(record, offset + HOP_SIZE * hop));
+            sum += slots.prefetchSlot(hashes[hop]);
+        }
+        for (int hop = 0; hop < hopCount; hop++) {
+            int id = slots.getIndex(slots.findPosition(hashes[hop], hashes[hop]));
+            sum += id == HashSlots.ABSENT
+                    ? 0
+                    : getPage(id)[getOffset(id)] + getPage(id)[getOffset(id) + REFERENCE_COUNT];
         }
         prefetchSum += sum;
         for (int hop = 0; hop < hopCount; hop++) {
-            record[offset + hop] = acquireHop(record, offset + HOP_SIZE * hop);
+            record[offset + hop] = acquireHop(hashes[hop], record, offset + HOP_SIZE * hop);
         }
     }
 
@@ -89,7 +100,7 @@ public final class SharedTokens {
         return id == NO_TOKENS ? 0 : PathStore.readLong(getPage(id), getOffset(id) + offset);
     }
 
-    private int acquireHop(int[] tokens, int offset) {
+    private int acquireHop(int hash, int[] tokens, int offset) {
         int bits = 0;
         for (int index = 0; index < HOP_SIZE; index++) {
             bits |= tokens[offset + index];
@@ -97,7 +108,6 @@ public final class SharedTokens {
         if (bits == 0) {
             return NO_TOKENS;
         }
-        int hash = hashHop(tokens, offset);
         int position = findPosition(hash, tokens, offset);
         int id = slots.getIndex(position);
         if (id == HashSlots.ABSENT) {

@@ -23,12 +23,10 @@ import org.hopproof.core.verdict.HopType;
 import org.hopproof.core.verdict.Reason;
 import org.hopproof.core.verdict.Result;
 import org.hopproof.core.verdict.Verdict;
-import org.hopproof.verifier.cache.LinkBatch;
 import org.hopproof.verifier.evaluation.Evaluation;
 import org.hopproof.verifier.evaluation.OwnPolicy;
 import org.hopproof.verifier.evaluation.PathSource;
 import org.hopproof.verifier.fetch.Querier;
-import org.hopproof.verifier.path.QueuedUpdate;
 import org.hopproof.verifier.path.SharedTokens;
 import org.jspecify.annotations.Nullable;
 
@@ -86,15 +84,15 @@ public final class RouteTable extends PathSource {
         LEAK_HOPS
     }
 
-    /** The levels of dependent loads in {@link #prefetchRoutes}. */
-    public static final int PREFETCH_LEVEL_COUNT = 3;
+    /** The paths then take 4 GB. */
+    private static final int MAX_PATH_ID = 1 << 30;
 
     private static final int RELEASED_PATHS_PER_SLICE = 4_096;
 
     /** Sixteen full tables. */
     private static final int MAX_ROUTE_COUNT = 16_000_000;
 
-    /** The result of a route that is not watched. The listener gets this instance, during {@link #announceRoute}. */
+    /** The result of a route that is not watched. The listener gets this instance, during the announcement. */
     public static final Result TABLE_FULL =
             Result.refuse(Reason.OVERLOADED, "the route is not watched: the node holds its limit of watched routes");
 
@@ -141,49 +139,44 @@ public final class RouteTable extends PathSource {
         watcher.addTable(this);
     }
 
-    /** Returns whether one of the next updates of a batch could be refused at a limit of this table. */
-    public boolean isNearlyFull() {
-        return routes.getSize() >= MAX_ROUTE_COUNT - LinkBatch.CAPACITY || paths.isFull();
+    /** Returns whether one of the updates of a queue could be refused at a limit of this table. */
+    boolean isNearlyFull() {
+        return routes.getSize() >= MAX_ROUTE_COUNT - UpdateQueue.CAPACITY || paths.getEndId() >= MAX_PATH_ID / 2;
     }
 
-    /**
-     * Loads what a range of announcements or withdrawals will read and write into the core's cache. Each {@code level}
-     * needs the loads of the one before. The caller must keep the result.
-     */
-    public int prefetchRoutes(int level, boolean isAnnouncement, QueuedUpdate[] updates, int start, int end) {
-        int sum = 0;
+    /** Applies a range of {@code updates}. {@link #deliverStoredResults} and a run of the pipeline must follow the whole queue. */
+    void applyUpdates(QueuedUpdate[] updates, int start, int end, boolean isMemoryExhausted) {
+        if (isClosed) {
+            return;
+        }
+        querier.cache().recordUse(watcher.log.getNowMillis());
+        readView(watcher.log);
         for (int index = start; index < end; index++) {
             QueuedUpdate update = updates[index];
-            if (level == 0) {
-                sum += routes.prefetchId(update.id) + (isAnnouncement ? paths.prefetchKey(update.key) : 0);
-            } else if (level == 1) {
-                update.likelyPathId = isAnnouncement ? paths.findLikelyPath(update.key) : WatchedPaths.NO_PATH;
-                sum += update.likelyPathId == WatchedPaths.NO_PATH ? 0 : paths.prefetchPath(update.likelyPathId);
-                sum += routes.prefetchNeighbors(update.id);
-            } else if (update.likelyPathId != WatchedPaths.NO_PATH) {
-                sum += prefetchResultTarget(update.likelyPathId);
+            update.routeWithResult = NO_ROUTE;
+            if (update.isWithdrawal) {
+                withdrawRoute(update.routeId);
+            } else {
+                update.pathId = update.repeatsPath ? updates[index - 1].pathId : internPath(update, isMemoryExhausted);
+                announceRoute(update);
             }
         }
-        return sum;
+        reportMemory();
     }
 
-    /** After the last update of the batch, {@link #deliverStoredResult} and a run of the pipeline must follow. */
-    public void announceRoute(QueuedUpdate update) {
-        update.routeWithResult = NO_ROUTE;
-        int pathId = internPath(update);
+    private void announceRoute(QueuedUpdate update) {
+        int pathId = update.pathId;
         if (pathId == WatchedPaths.NO_PATH) {
-            withdrawRoute(update.id);
-            listener.onRouteResult(update.id, TABLE_FULL, true);
+            withdrawRoute(update.routeId);
+            listener.onRouteResult(update.routeId, TABLE_FULL, true);
             return;
         }
         if (!watcher.log.isUsable() && repeatHeldResult(update, pathId)) {
             return;
         }
         int oldSize = routes.getSize();
-        endLeak(update.id, routes.putRoute(update.id, pathId, update.attributes));
+        endLeak(update.routeId, routes.putRoute(update.routeId, pathId, update.attributes));
         watcher.watchedRouteCount += routes.getSize() - oldSize;
-        reportMemory();
-        readView(watcher.log);
         if (paths.hasReusableResult(pathId, getViewVersion())) {
             update.routeWithResult = paths.getFirstRoute(pathId);
         } else if (!paths.hasFlag(pathId, EVALUATING)) {
@@ -191,27 +184,33 @@ public final class RouteTable extends PathSource {
         }
     }
 
-    /** Gives the route of {@code update} the stored result of its path, unless a later update has replaced it. */
-    public void deliverStoredResult(QueuedUpdate update) {
-        int route = update.routeWithResult;
-        int pathId = route == NO_ROUTE ? WatchedPaths.NO_PATH : routes.getPathId(route);
-        if (pathId == WatchedPaths.NO_PATH
-                || routes.getResultCode(route) != ResultCodes.AWAITING
-                || paths.hasFlag(pathId, EVALUATING)) {
-            return;
-        }
+    /** Gives the routes of a range of {@code updates} the stored results of their paths, unless a later update has replaced them. */
+    void deliverStoredResults(QueuedUpdate[] updates, int start, int end) {
         OwnPolicy.Snapshot own = readView(watcher.log);
-        int resultCode = paths.getResultCode(pathId);
-        boolean isLeak = ResultCodes.isLeak(resultCode);
-        Result result = isLeak ? watcher.storedLeak : watcher.storedValid;
-        paths.loadCitations(pathId, querier.asn(), own == null ? 0 : own.getEpoch(), result);
-        result.leakProven = isLeak;
-        routes.setResultCode(route, resultCode);
-        if (isLeak) {
-            paths.loadPath(pathId, update.path);
-            startLeak(route, update.path, result, true);
+        int loadedPathId = WatchedPaths.NO_PATH;
+        for (int index = start; index < end && !isClosed; index++) {
+            int route = updates[index].routeWithResult;
+            int pathId = updates[index].pathId;
+            // A later update may also have given the route's record and the path's id to others.
+            if (route == NO_ROUTE
+                    || routes.getPathId(route) != pathId
+                    || routes.getResultCode(route) != ResultCodes.AWAITING
+                    || paths.hasFlag(pathId, EVALUATING)) {
+                continue;
+            }
+            int resultCode = paths.getResultCode(pathId);
+            Result result = ResultCodes.isLeak(resultCode) ? watcher.storedLeak : watcher.storedValid;
+            if (pathId != loadedPathId) {
+                paths.loadCitations(pathId, querier.asn(), own == null ? 0 : own.getEpoch(), result);
+                result.leakProven = ResultCodes.isLeak(resultCode);
+                loadedPathId = pathId;
+            }
+            routes.setResultCode(route, resultCode);
+            if (result.leakProven) {
+                startLeak(route, updates[index].path, result, true);
+            }
+            listener.onRouteResult(routes.getRouteId(route), result, true);
         }
-        listener.onRouteResult(routes.getRouteId(route), result, true);
     }
 
     /** Follows the withdrawal of {@code routeId}. */
@@ -222,13 +221,14 @@ public final class RouteTable extends PathSource {
     /** An announcement that only repeats a leak keeps its hold. Returns false for any other. */
     private boolean repeatHeldResult(QueuedUpdate update, int pathId) {
         if (!holdWindow.isOpen()
-                || routes.findLeakedPath(update.id) != pathId
-                || !routes.hasPrefix(update.id, update.attributes)) {
+                || routes.findLeakedPath(update.routeId) != pathId
+                || !routes.hasPrefix(update.routeId, update.attributes)) {
             return false;
         }
-        Result result = Objects.requireNonNull(watcher.pipeline.readPath(this, update.path, 0));
+        paths.loadPath(pathId, watcher.pipeline.getScratchPath());
+        Result result = Objects.requireNonNull(watcher.pipeline.readScratchPath(this));
         result.leakHeld = true;
-        listener.onRouteResult(update.id, result, true);
+        listener.onRouteResult(update.routeId, result, true);
         return true;
     }
 
@@ -271,7 +271,7 @@ public final class RouteTable extends PathSource {
         return refresher.hasMissedDeadline() && !(isMarkedStale && listener.acceptsStaleMark());
     }
 
-    public void withdrawRoute(long routeId) {
+    private void withdrawRoute(long routeId) {
         int oldSize = routes.getSize();
         endLeak(routeId, routes.removeRoute(routeId));
         watcher.watchedRouteCount += routes.getSize() - oldSize;
@@ -326,8 +326,12 @@ public final class RouteTable extends PathSource {
         }
     }
 
-    void abort() {
-        listener.onTableAbort("a verifier thread could not refresh " + routes.getSize() + " watched routes on "
+    void abort(String cause) {
+        listener.onTableAbort(cause);
+    }
+
+    void abortLateTable() {
+        abort("a verifier thread could not refresh " + routes.getSize() + " watched routes on "
                 + paths.getPathCount() + " paths within " + RouteRefresher.DEADLINE_MILLIS / 1_000
                 + " s of a change; give the node more threads, or watch fewer routes");
     }
@@ -480,10 +484,10 @@ public final class RouteTable extends PathSource {
     }
 
     /** Returns {@link WatchedPaths#NO_PATH} at a limit, unless the route allocates nothing. */
-    private int internPath(QueuedUpdate update) {
-        boolean isExhausted = update.isMemoryExhausted || paths.isFull();
-        if ((isExhausted && !routes.hasRecordFor(update.id))
-                || (routes.getSize() >= MAX_ROUTE_COUNT && routes.findRoute(update.id) == NO_ROUTE)) {
+    private int internPath(QueuedUpdate update, boolean isMemoryExhausted) {
+        boolean isExhausted = isMemoryExhausted || paths.getEndId() >= MAX_PATH_ID;
+        if ((isExhausted && !routes.hasRecordFor(update.routeId))
+                || (routes.getSize() >= MAX_ROUTE_COUNT && routes.findRoute(update.routeId) == NO_ROUTE)) {
             return WatchedPaths.NO_PATH;
         }
         int pathId = paths.findPath(update.path, update.key);

@@ -187,7 +187,7 @@ public final class WatchScheduler {
             scanningTables.stream()
                     .filter(RouteTable::hasMissedDeadline)
                     .toList()
-                    .forEach(RouteTable::abort);
+                    .forEach(RouteTable::abortLateTable);
         }
     }
 

@@ -6,7 +6,6 @@ import org.hopproof.core.path.NormalizedPath;
 import org.hopproof.core.verdict.Result;
 import org.hopproof.verifier.path.PathEncoder;
 import org.hopproof.verifier.path.PathStore;
-import org.hopproof.verifier.path.QueuedUpdate;
 import org.hopproof.verifier.path.SharedTokens;
 
 /**
@@ -122,11 +121,6 @@ final class WatchedPaths extends PathStore {
     /** Returns the id that {@link #findPath} will probably return. */
     int findLikelyPath(long key) {
         return Math.max(NO_PATH, idsByKey.findLikelyId(key));
-    }
-
-    /** Returns whether the ids are nearly used up, which takes 4 GB. */
-    boolean isFull() {
-        return getEndId() >= 1 << 30;
     }
 
     /**

@@ -2,9 +2,9 @@ package org.hopproof.verifier.cache;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.List;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Collections;
+import java.util.List;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -78,8 +78,9 @@ class AnswerCacheTest {
     @Test
     void idleCachesGiveWayToABusyOneButKeepTheirQuestionsInFlight() {
         CacheMemory memory = new CacheMemory(new MemoryLimit(8 << 20));
-        List<AnswerCache> idleCaches =
-                IntStream.range(0, 40).mapToObj(index -> fillCache(memory, 2_000, 0)).toList();
+        List<AnswerCache> idleCaches = IntStream.range(0, 40)
+                .mapToObj(index -> fillCache(memory, 2_000, 0))
+                .toList();
         AnswerCache oldest = idleCaches.get(0);
         oldest.setFlags(oldest.findEnd(5, HUB), AnswerCache.LOOKING_UP, true);
         oldest.addWaiter(oldest.findEnd(5, HUB), 77);

@@ -13,13 +13,10 @@ import org.hopproof.verifier.cache.MemoryLimit;
 import org.hopproof.verifier.path.PathEncoder;
 import org.hopproof.verifier.path.PathStore;
 import org.hopproof.verifier.path.PathStoreTest;
-import org.hopproof.verifier.path.QueuedUpdate;
 import org.hopproof.verifier.path.SharedTokens;
 import org.junit.jupiter.api.Test;
 
 class WatchedPathsTest {
-    private static final int OWN_ASN = 1_000;
-
     private final MemoryLimit memory = new MemoryLimit(Long.MAX_VALUE);
     private final SharedTokens sharedTokens = new SharedTokens(memory);
     private final WatchedPaths paths = new WatchedPaths(sharedTokens);
@@ -83,8 +80,8 @@ class WatchedPathsTest {
     }
 
     private int findPath(Update update) {
-        assertThat(entry.loadUpdate(update, OWN_ASN)).isNull();
-        entry.key = PathEncoder.hashPath(entry.path, update);
+        assertThat(entry.path.loadUpdate(update)).isNull();
+        entry.loadCommunities(update);
         return paths.findPath(entry.path, entry.key);
     }
 }

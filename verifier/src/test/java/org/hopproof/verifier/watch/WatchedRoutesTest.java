@@ -10,7 +10,6 @@ import org.hopproof.core.path.Role;
 import org.hopproof.core.path.Update;
 import org.hopproof.verifier.cache.MemoryLimit;
 import org.hopproof.verifier.path.PathEncoder;
-import org.hopproof.verifier.path.QueuedUpdate;
 import org.hopproof.verifier.path.SharedTokens;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -91,7 +90,7 @@ class WatchedRoutesTest {
     /** The path has an evaluation, so that it outlasts its routes. */
     private int addPath(int asn) {
         QueuedUpdate entry = new QueuedUpdate();
-        assertThat(entry.loadUpdate(Update.of(Role.PEER, asn), 99)).isNull();
+        assertThat(entry.path.loadUpdate(Update.of(Role.PEER, asn))).isNull();
         entry.key = asn;
         int pathId = paths.addPath(entry, new PathEncoder(), false);
         paths.setEvaluationSlot(pathId, asn);
