@@ -13,9 +13,23 @@ public abstract class SlotTable<T> {
     /** A reset that had to grow the arrays would pause for their collection too. */
     private static final int INITIAL_CAPACITY = 4_096;
 
+    /** The run of a free slot. It has no owner. */
+    private static final int NO_RUN = 0;
+
     private final int strideShift;
     private final IntArrayList freeSlots = new IntArrayList(INITIAL_CAPACITY);
-    private @Nullable Object[] owners = new Object[INITIAL_CAPACITY];
+    private int[] runsBySlot = new int[INITIAL_CAPACITY];
+
+    /**
+     * A run is the records that one owner has allocated in sequence. They share its reference, because under G1 each store of
+     * one costs a memory fence.
+     */
+    private @Nullable Object[] ownersByRun = new Object[INITIAL_CAPACITY];
+
+    private int[] recordCountsByRun = new int[INITIAL_CAPACITY];
+    private final IntArrayList freeRuns = new IntArrayList(INITIAL_CAPACITY);
+    private int endRun = NO_RUN + 1;
+    private int lastRun;
     private int[] fields;
     private int endSlot = 1;
     private int slot;
@@ -34,7 +48,7 @@ public abstract class SlotTable<T> {
 
     /** Loads the selected record into the core's cache. The caller must keep the result. */
     public final int prefetchSlot() {
-        return fields[offset] + fields[offset + (1 << strideShift) - 1];
+        return fields[offset] + fields[offset + (1 << strideShift) - 1] + runsBySlot[slot];
     }
 
     public final int getSlot() {
@@ -46,23 +60,36 @@ public abstract class SlotTable<T> {
     }
 
     /** Selects a new record, whose fields are undefined. */
+    @SuppressWarnings("ReferenceEquality")
     protected final void allocateSlot(T owner) {
-        if (freeSlots.isEmpty() && endSlot == owners.length) {
+        if (freeSlots.isEmpty() && endSlot == runsBySlot.length) {
             fields = Arrays.copyOf(fields, (2 * endSlot) << strideShift);
-            owners = Arrays.copyOf(owners, 2 * endSlot);
+            runsBySlot = Arrays.copyOf(runsBySlot, 2 * endSlot);
+            ownersByRun = Arrays.copyOf(ownersByRun, 2 * endSlot);
+            recordCountsByRun = Arrays.copyOf(recordCountsByRun, 2 * endSlot);
         }
         selectSlot(freeSlots.isEmpty() ? endSlot++ : freeSlots.popInt());
-        owners[slot] = owner;
+        if (ownersByRun[lastRun] != owner) {
+            lastRun = freeRuns.isEmpty() ? endRun++ : freeRuns.popInt();
+            ownersByRun[lastRun] = owner;
+        }
+        runsBySlot[slot] = lastRun;
+        recordCountsByRun[lastRun]++;
     }
 
     public final void freeSlot() {
-        owners[slot] = null;
+        int run = runsBySlot[slot];
+        if (--recordCountsByRun[run] == 0) {
+            ownersByRun[run] = null;
+            freeRuns.add(run);
+        }
+        runsBySlot[slot] = NO_RUN;
         freeSlots.add(slot);
     }
 
     @SuppressWarnings("unchecked")
     public final T getOwner() {
-        return (T) Objects.requireNonNull(owners[slot]);
+        return (T) Objects.requireNonNull(ownersByRun[runsBySlot[slot]]);
     }
 
     public final int getInt(int field) {

@@ -171,7 +171,7 @@ public final class RouteTable extends PathSource {
             listener.onRouteResult(update.routeId, TABLE_FULL, true);
             return;
         }
-        if (!watcher.log.isUsable() && repeatHeldResult(update, pathId)) {
+        if (update.hasStaleLog && repeatHeldResult(update, pathId)) {
             return;
         }
         int oldSize = routes.getSize();

@@ -54,6 +54,7 @@ public final class UpdateQueue {
         entry.routeId = routeId;
         entry.isWithdrawal = false;
         entry.arrivalMillis = arrivalMillis;
+        entry.hasStaleLog = !watcher.log.isUsable();
         entry.attributes.copyPrefix(update);
         entry.repeatsPath = lastAnnouncement >= 0
                 && isLastTable(table)
@@ -64,7 +65,7 @@ public final class UpdateQueue {
         }
         addEntry(table);
         // A refusal at a limit is reported during the call, and so is the repetition of a held leak.
-        if (size == CAPACITY || isMemoryExhausted || table.isNearlyFull() || !watcher.log.isUsable()) {
+        if (size == CAPACITY || isMemoryExhausted || table.isNearlyFull() || entry.hasStaleLog) {
             runUpdates();
         }
         return null;
