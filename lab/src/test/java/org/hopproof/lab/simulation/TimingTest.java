@@ -75,9 +75,9 @@ class TimingTest {
     void plantedEarlyRefusalIsDetected() throws Exception {
         mutateClass(
                 "verifier",
-                "verifier/evaluation/AdmissionController",
-                "nowMillis - arrivalMillis > maxWaitMillis",
-                "nowMillis - arrivalMillis > maxWaitMillis - 30");
+                "verifier/evaluation/WaitLimit",
+                "givenMillis - declineMillis",
+                "givenMillis - declineMillis - 30");
 
         assertThat(simulateReset(1, 0, HOST_PAUSE_MILLIS)).containsKey("refused");
     }
