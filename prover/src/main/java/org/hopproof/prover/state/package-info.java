@@ -9,7 +9,8 @@
  *   <li>{@link org.hopproof.prover.state.CommandPlanner} derives the public commands that go with a record.
  *   <li>{@link org.hopproof.prover.state.StateSynchronizer} is the protocol, without threads or I/O.
  *   <li>{@link org.hopproof.prover.state.StateDriver} runs it against the log and the {@link
- *       org.hopproof.prover.state.StateCache}, the only file of this package.
+ *       org.hopproof.prover.state.StateCache}, in the data directory.
+ *   <li>An {@link org.hopproof.prover.state.AccessFile} lets a host, a recovery key or an invitation open the records.
  * </ul>
  *
  * <p>The invariants, which {@code StateSimulationTest} checks:
