@@ -7,6 +7,7 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -26,6 +27,8 @@ import org.hopproof.prover.state.States;
 import org.hopproof.prover.state.proto.NetworkState;
 import org.hopproof.transport.Refusal;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Applies one network's limits at one of its hosts, from the ledger in the network's record. Thread-safe. Every decision
@@ -46,6 +49,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class SharedLimiter {
     private static final int PENDING_DIVISOR = 24;
+    private static final Logger LOGGER = LoggerFactory.getLogger(SharedLimiter.class);
 
     /** @param written completes once a record has it, and fails earlier if that is overdue */
     private record Pending(int querier, CompletableFuture<Void> written) {}
@@ -77,6 +81,7 @@ public final class SharedLimiter {
     private Map<Integer, Long> refillEnds = Map.of();
     private long ledgerMillis;
     private boolean isRecordFull;
+    private Status loggedStatus = Status.OPEN;
 
     /** The neighbors and the ledger's free subjects, sorted. */
     private int[] freeSubjects = {};
@@ -100,31 +105,66 @@ public final class SharedLimiter {
         this.timeoutExecutor = timeoutExecutor;
     }
 
-    /** Adopts a committed record, and the ledger's present time. */
+    /** Adopts a committed record, and the ledger's present time. One thread may call it at a time. */
     @SuppressWarnings("ReferenceEquality") // An unchanged record is the same object.
-    public synchronized void applyRecord(NetworkState newState, long newLedgerMillis) {
-        ledgerMillis = newLedgerMillis;
-        if (newState != state) {
+    public void applyRecord(NetworkState newState, long newLedgerMillis) {
+        if (newState == state) {
+            advanceTime(newLedgerMillis);
+            return;
+        }
+        // A hub's lists take milliseconds, which questions must not wait for.
+        int[] newNeighbors = States.getPolicy(newState).getNeighbors();
+        int[] newFreeSubjects = AsnLists.toArray(AsnLists.computeUnion(
+                AsnLists.toList(newNeighbors), newState.getLedger().getFreeSubjectsList()));
+        boolean isFull = Ledgers.isFull(newState);
+        List<Fingerprint> hosts = States.listHosts(newState);
+        synchronized (this) {
             state = newState;
+            neighbors = newNeighbors;
+            freeSubjects = newFreeSubjects;
+            isRecordFull = isFull;
             limits = States.getLimits(state);
-            List<Fingerprint> hosts = States.listHosts(state);
-            Integer disclosureLimit = limits.disclosureLimit();
             charges = Allowance.compute(limits.computeChargeLimit(), hosts.indexOf(host), hosts.size());
-            disclosures =
-                    Allowance.compute(disclosureLimit == null ? 0 : disclosureLimit, hosts.indexOf(host), hosts.size());
+            disclosures = Allowance.compute(
+                    Objects.requireNonNullElse(limits.disclosureLimit(), 0), hosts.indexOf(host), hosts.size());
             refillEnds = Ledgers.mapRefillEnds(state.getLedger());
-            isRecordFull = Ledgers.isFull(state);
-            neighbors = States.getPolicy(state).getNeighbors();
-            freeSubjects = AsnLists.toArray(AsnLists.computeUnion(
-                    AsnLists.toList(neighbors), state.getLedger().getFreeSubjectsList()));
             disclosedSubjects = AsnLists.toArray(state.getLedger().getDisclosedSubjectsList());
             // In the same step as the buckets, so that no charge counts twice.
             pendingCharges.keySet().removeIf((int subject) -> Arrays.binarySearch(freeSubjects, subject) >= 0);
             pendingDisclosures.keySet().removeIf((int subject) -> Arrays.binarySearch(disclosedSubjects, subject) >= 0);
-        } else if (refillEnds.isEmpty()) {
-            return;
+            ledgerMillis = newLedgerMillis;
+            Stream.concat(
+                            refillEnds.keySet().stream(),
+                            pendingCharges.values().stream().map(Pending::querier))
+                    .forEach(this::markIfExhausted);
+            refreshLimits();
         }
+    }
+
+    private synchronized void advanceTime(long newLedgerMillis) {
+        ledgerMillis = newLedgerMillis;
+        if (!refillEnds.isEmpty()) {
+            refreshLimits();
+        }
+    }
+
+    private void refreshLimits() {
+        exhaustedQueriers.removeIf(querier -> !isExhausted(querier));
         refreshRefusals();
+        Status status = getStatus();
+        if (status != loggedStatus && (status == Status.NEAR_LIMIT || status == Status.EXHAUSTED)) {
+            LOGGER.warn(
+                    "The privacy budget of {} is now {}; 'hopproof budget show' lists the queriers",
+                    Asn.format(state.getAsn()),
+                    Labels.format(status));
+        }
+        loggedStatus = status;
+    }
+
+    private void markIfExhausted(int querier) {
+        if (querier != ALL_QUERIERS && isExhausted(querier)) {
+            exhaustedQueriers.add(querier);
+        }
     }
 
     /** Returns the neighbors, sorted. */
@@ -198,6 +238,7 @@ public final class SharedLimiter {
             Pending added = new Pending(querier, new CompletableFuture<>());
             pending = added;
             pendingBySubject.put(subject, added);
+            markIfExhausted(querier);
             refreshRefusals();
             writer.apply(change).thenRun(() -> {
                 synchronized (this) {
@@ -228,12 +269,6 @@ public final class SharedLimiter {
     }
 
     private void refreshRefusals() {
-        Stream.concat(
-                        refillEnds.keySet().stream(),
-                        pendingCharges.values().stream().map(Pending::querier))
-                .filter(querier -> querier != ALL_QUERIERS && isExhausted(querier))
-                .forEach(exhaustedQueriers::add);
-        exhaustedQueriers.removeIf(querier -> !isExhausted(querier));
         if (isRecordFull || isExhausted(ALL_QUERIERS)) {
             sharedRefusal = Refusal.BUDGET_EXCEEDED;
         } else {
