@@ -20,6 +20,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.hopproof.core.crypto.VectorSupport;
 import org.hopproof.core.policy.Policy;
 import org.hopproof.core.proof.TieredTree;
 import org.hopproof.core.proof.TreeShape;
@@ -99,6 +100,7 @@ public class RecordChangeBenchmark implements CommitmentScheme, StateDriver.List
 
     @Setup
     public void startFederation() throws IOException, InterruptedException {
+        VectorSupport.warmUp();
         Path root = Files.createTempDirectory("record-change");
         resources.push(() -> FileTrees.delete(root));
         SigningKey federationKey = SigningKey.generate();

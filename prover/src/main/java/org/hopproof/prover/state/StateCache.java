@@ -76,7 +76,9 @@ public final class StateCache implements Closeable {
             Path damagedFile = dataDirectory.resolve(FILE_NAME + ".damaged");
             LOGGER.warn("Moving the cache to {}, and fetching the records again: {}", damagedFile, e.getMessage());
             Files.move(file, damagedFile, StandardCopyOption.REPLACE_EXISTING);
-            Files.deleteIfExists(dataDirectory.resolve(FILE_NAME + "-journal"));
+            for (String suffix : List.of("-journal", "-wal", "-shm")) {
+                Files.deleteIfExists(dataDirectory.resolve(FILE_NAME + suffix));
+            }
             return openFile(file, clock);
         }
     }
@@ -96,6 +98,8 @@ public final class StateCache implements Closeable {
     }
 
     private void loadTables() throws IOException {
+        // One fsync for each save, where a rollback journal takes three.
+        database.executeStatement("PRAGMA journal_mode = WAL");
         if (database.readPragma("user_version") == 0) {
             database.runTransaction(() -> {
                 for (String statement : SCHEMA) {

@@ -95,14 +95,17 @@ public final class StateCipher {
         return PREFIX_LENGTH + writerCount * WRITER_LENGTH;
     }
 
-    /** Returns {@code state} with the size class that it needs. Raises {@link BadInputException} if none holds it. */
-    static NetworkState assignPaddedLength(NetworkState state) {
+    /**
+     * Returns {@code state} with the size class that it needs, and at least its own and {@code replacedLength}. Raises {@link
+     * BadInputException} if none holds it.
+     */
+    static NetworkState assignPaddedLength(NetworkState state, int replacedLength) {
         int length = computeLength(state);
         if (length > MAX_LENGTH) {
             throw new BadInputException(
                     "the network's record needs " + length + " bytes, and the limit is " + MAX_LENGTH);
         }
-        int paddedLength = Math.max(MIN_LENGTH, Integer.highestOneBit(2 * length - 1));
+        int paddedLength = Math.max(Math.max(MIN_LENGTH, replacedLength), Integer.highestOneBit(2 * length - 1));
         return paddedLength <= state.getPaddedLength()
                 ? state
                 : state.toBuilder().setPaddedLength(paddedLength).build();

@@ -11,6 +11,7 @@ import org.hopproof.log.client.LogView;
 import org.hopproof.log.register.CiphertextHash;
 import org.hopproof.log.register.RegisterQuery;
 import org.hopproof.log.register.RegisterRead;
+import org.hopproof.log.register.Transaction;
 import org.hopproof.log.register.TransactionOutcome;
 import org.hopproof.net.Fingerprint;
 import org.hopproof.prover.budget.BudgetSettings;
@@ -66,6 +67,11 @@ public final class StateSynchronizer {
     /** The last write, while the log still holds what it replaces and has not rejected it. */
     private @Nullable StateWrite repeatableWrite;
 
+    /** A write that the log has accepted. The next sync asks for its hash, and so need not fetch it. */
+    private RegisterRead.@Nullable Present acceptedWrite;
+
+    private RegisterRead.@Nullable Present queriedWrite;
+
     private long retryNanos;
     private long retryDelayNanos;
     private String writeFailure = "";
@@ -118,7 +124,9 @@ public final class StateSynchronizer {
     /** Returns this network's part of a sync. The response to any earlier sync must be dropped from now on. */
     public RegisterQuery beginSync() {
         begunSyncCount++;
-        return tracker.createQuery();
+        queriedWrite = acceptedWrite;
+        acceptedWrite = null;
+        return queriedWrite == null ? tracker.createQuery() : new RegisterQuery(getAsn(), queriedWrite.hash());
     }
 
     /**
@@ -128,7 +136,9 @@ public final class StateSynchronizer {
      */
     public byte @Nullable [] handleSync(LogView logView, @Nullable RegisterRead read) {
         handledSyncNumber = begunSyncCount;
-        if (!tracker.applySync(logView, read)) {
+        RegisterRead.Present expected = queriedWrite;
+        queriedWrite = null;
+        if (!tracker.applySync(logView, read == null ? expected : read)) {
             return null;
         }
         if (tracker.isRegisterKnown()) {
@@ -301,7 +311,10 @@ public final class StateSynchronizer {
             // This writer has removed itself, so no sync will show it the record.
             queue.commitAttempt(write.attempt);
             queue.deliverResults();
-        } else if (write == repeatableWrite && !outcome.isAccepted()) {
+        } else if (write == repeatableWrite && outcome.isAccepted()) {
+            Transaction sent = write.getTransaction();
+            acceptedWrite = new RegisterRead.Present(sent.computeHash(), sent.writers(), sent.ciphertext());
+        } else if (write == repeatableWrite) {
             repeatableWrite = outcome.status() == TransactionOutcome.Status.LIMITED ? write : null;
             delayRetry(outcome.message());
         }

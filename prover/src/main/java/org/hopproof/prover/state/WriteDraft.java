@@ -117,7 +117,8 @@ public final class WriteDraft {
                 author.planner.planCommands(state, duties.isEpochDue, duties.hasRotationPropagated, context);
         long writerName = WriteIds.selectWriterName(writer, state);
         NetworkState next = StateCipher.assignPaddedLength(
-                WriteIds.addWrite(plan.state(), writerName, writer.random().nextLong()));
+                WriteIds.addWrite(plan.state(), writerName, writer.random().nextLong()),
+                base.logged == null ? 0 : base.logged.state.getPaddedLength());
         Map<Request, Change.Receipt> receipts = new LinkedHashMap<>();
         versions.forEach((request, version) -> receipts.put(
                 request, new Change.Receipt(version, next.getCommitment().getEpoch())));

@@ -34,7 +34,10 @@ import org.hopproof.prover.state.proto.NetworkState;
 
 /** Checks the invariants of the package comment, by their numbers, against all that a {@link Simulation} does. */
 final class InvariantChecker {
-    private record SentWrite(NetworkState state, long wallMillis) {}
+    private record SentWrite(NetworkState state, PlanInputs inputs) {}
+
+    /** The wall time and the cached record of a host when it planned a write. */
+    record PlanInputs(long wallMillis, NetworkState cached) {}
 
     /** A command that a host has taken. */
     private static final class Call {
@@ -80,8 +83,8 @@ final class InvariantChecker {
         models.add(initial);
     }
 
-    void recordWrite(StateWrite write, long planWallMillis) {
-        sentWrites.putIfAbsent(write.getTransaction().computeHash(), new SentWrite(write.getState(), planWallMillis));
+    void recordWrite(StateWrite write, PlanInputs inputs) {
+        sentWrites.putIfAbsent(write.getTransaction().computeHash(), new SentWrite(write.getState(), inputs));
     }
 
     /** Call it whenever the log's register may have changed. */
@@ -208,10 +211,14 @@ final class InvariantChecker {
                     .isTrue();
         }
         if (previous != null && !simulation.hasRecoveredFromHistory) {
-            long wallMillis = sentWrites.get(transaction.computeHash()).wallMillis;
+            long wallMillis = sentWrites.get(transaction.computeHash()).inputs.wallMillis;
             transaction
                     .commands()
                     .forEach(command -> checkPublicCause(command, previous, state, before.directory(), wallMillis));
+        }
+        NetworkState cached = sentWrites.get(transaction.computeHash()).inputs.cached;
+        if (previous != null && cached != null && isFirstCommit) {
+            checkReplacedEpoch(before.directory(), previous, cached, state);
         }
         if (transaction.commands().isEmpty()) {
             assertThat(directory.getHead())
@@ -219,6 +226,20 @@ final class InvariantChecker {
                     .isEqualTo(before.directory().getHead());
         }
         checkAccess(sender, transaction, previous, state);
+    }
+
+    /** A host that knows no record of the directory's epoch writes only what an operator gives it as a remedy. */
+    private void checkReplacedEpoch(
+            Directory directory, NetworkState previous, NetworkState cached, NetworkState state) {
+        int knownEpoch = Math.max(
+                previous.getCommitment().getEpoch(), cached.getCommitment().getEpoch());
+        if (directory.getEpoch(directory.findIndex(Simulation.ASN)) > knownEpoch
+                && state.getCommitment().getEpoch() > knownEpoch) {
+            assertThat(Operation.readTrace(state))
+                    .as("2: only an operator replaces a lost commitment")
+                    .anyMatch(id -> !Operation.readTrace(cached).contains(id)
+                            && calls.get(id).operation.change.kind() != Change.Kind.ORDINARY);
+        }
     }
 
     private void checkLinearizability(NetworkState state) {

@@ -134,7 +134,7 @@ final class Operation {
         Long expectedVersion = random.nextInt(3) == 0 ? seenVersion + random.nextInt(2) : null;
         int asn = random.nextInt(10, 30);
         boolean flag = random.nextBoolean();
-        return switch (random.nextInt(16)) {
+        return switch (random.nextInt(17)) {
             case 0, 1 -> createPolicy(id, random, expectedVersion);
             case 2, 3, 4 ->
                 new Operation(
@@ -201,6 +201,14 @@ final class Operation {
                         model -> !model.policies.isEmpty()
                                 && IntStream.of(model.getPolicy().providers())
                                         .noneMatch(provider -> provider == Simulation.UNLISTED_ASN));
+            case 15 -> {
+                // Replaces itself, so the record's content grows and shrinks.
+                ExemptionRule exemption = ExemptionRule.newBuilder()
+                        .setId("size")
+                        .setComment("x".repeat(flag ? 3000 : 1))
+                        .build();
+                yield createAccepted(id, "exempt", EnforcementChanges.addExemption(exemption), model -> {});
+            }
             default -> createResolution(id, flag);
         };
     }

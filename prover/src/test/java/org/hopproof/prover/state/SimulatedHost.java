@@ -8,6 +8,7 @@ import java.util.concurrent.TimeUnit;
 import org.hopproof.log.client.LogView;
 import org.hopproof.log.register.RegisterQuery;
 import org.hopproof.log.register.RegisterSync;
+import org.hopproof.log.register.Transaction;
 import org.hopproof.log.register.TransactionOutcome;
 import org.hopproof.net.Clock;
 import org.hopproof.net.Fingerprint;
@@ -42,6 +43,7 @@ final class SimulatedHost implements Clock {
     private final NetworkOrigin origin;
     private final BudgetSettings limits;
     private long monotonicOffsetNanos;
+    private Transaction lateCopy;
     private boolean isSyncing;
     private long nextSyncMillis;
 
@@ -124,8 +126,8 @@ final class SimulatedHost implements Clock {
         WriteDraft draft = synchronizer == null ? null : synchronizer.pollDraft();
         if (draft != null) {
             draft.planWrite();
-            long wallMillis = getWallMillis();
-            schedule(simulation.drawDelayMillis(), () -> sendWrite(synchronizer.finishDraft(draft), wallMillis));
+            InvariantChecker.PlanInputs planned = new InvariantChecker.PlanInputs(getWallMillis(), view.cached());
+            schedule(simulation.drawDelayMillis(), () -> sendWrite(synchronizer.finishDraft(draft), planned));
         }
         if (synchronizer != null
                 && !isSyncing
@@ -134,7 +136,7 @@ final class SimulatedHost implements Clock {
         }
     }
 
-    private void sendWrite(StateWrite write, long planWallMillis) {
+    private void sendWrite(StateWrite write, InvariantChecker.PlanInputs planned) {
         if (write == null) {
             return;
         }
@@ -142,13 +144,18 @@ final class SimulatedHost implements Clock {
             schedule(250, () -> synchronizer.cancelWrite(write, "no relay has taken the bundle"));
             return;
         }
-        simulation.checker.recordWrite(write, planWallMillis);
+        simulation.checker.recordWrite(write, planned);
+        if (lateCopy != null && simulation.random.nextBoolean()) {
+            // The worst time for it: the host has already made its next write.
+            simulation.applyTransaction(this, lateCopy);
+        }
         if (!isPartitioned && simulation.drawFault(15)) {
             // A copy that a retry inside the client, or a slow replica, has left behind.
             simulation.events.schedule(
                     simulation.random.nextInt(simulation.random.nextBoolean() ? 300 : 60_000),
                     () -> simulation.applyTransaction(this, write.getTransaction()));
         }
+        lateCopy = simulation.drawFault(50) ? write.getTransaction() : null;
         if (isPartitioned || simulation.drawFault(10)) {
             schedule(REQUEST_TIMEOUT_MILLIS, () -> synchronizer.handleFailure(write, "timeout"));
             return;

@@ -190,7 +190,9 @@ final class Simulation {
             submitOperation(host, createOperation(host));
         } else if (choice < 62) {
             // A coalition asks all hosts at once.
-            hosts.forEach(this::askQuestion);
+            for (int count = random.nextInt(1, 4); count > 0; count--) {
+                hosts.forEach(this::askQuestion);
+            }
         } else if (choice < 68) {
             changeHosts(host, random.nextInt(8));
         } else if (choice < 71) {
@@ -214,7 +216,7 @@ final class Simulation {
     }
 
     private Operation createOperation(SimulatedHost host) {
-        NetworkState seen = host.view == null ? null : host.view.cached();
+        NetworkState seen = host.view == null || random.nextBoolean() ? checker.logged : host.view.cached();
         Operation remedy = random.nextBoolean() ? createRemedy(host) : null;
         return remedy != null
                 ? remedy

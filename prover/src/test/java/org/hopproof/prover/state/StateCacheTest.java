@@ -9,6 +9,7 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import org.hopproof.net.Clock;
+import org.hopproof.net.FileTrees;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -54,6 +55,17 @@ class StateCacheTest implements Clock {
         }
         assertThat(Files.getPosixFilePermissions(directory.resolve(StateCache.FILE_NAME)))
                 .isEqualTo(PosixFilePermissions.fromString("rw-------"));
+    }
+
+    @Test
+    void savedRecordSurvivesACrash(@TempDir Path image) throws IOException {
+        try (StateCache cache = StateCache.open(directory, this)) {
+            cache.saveRecords(Map.of(1, new byte[] {7}));
+            FileTrees.copySecret(directory, image.resolve("data"));
+        }
+        try (StateCache cache = StateCache.open(image.resolve("data"), this)) {
+            assertThat(cache.takeEntries().get(1).ciphertext()).containsExactly(7);
+        }
     }
 
     @Test

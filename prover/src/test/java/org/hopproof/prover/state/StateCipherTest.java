@@ -27,12 +27,13 @@ class StateCipherTest {
     private final byte[] federationKey = Secrets.generateBytes(32);
     private final List<WriterKey> keys =
             Stream.generate(TestNetwork::generateKey).limit(4).toList();
-    private final NetworkState state =
-            StateCipher.assignPaddedLength(States.create(7, NetworkKeys.generate(), "a", "b").toBuilder()
+    private final NetworkState state = StateCipher.assignPaddedLength(
+            States.create(7, NetworkKeys.generate(), "a", "b").toBuilder()
                     .addAllWriters(keys.stream()
                             .map(key -> key.toWriter(Writer.Role.HOST))
                             .toList())
-                    .build());
+                    .build(),
+            0);
     private final byte[] presharedKey = StateCipher.derivePresharedKey(state);
     private final StateCipher cipher = new StateCipher(federationKey, 7, presharedKey);
 
@@ -82,13 +83,13 @@ class StateCipherTest {
                     new int[0],
                     new int[0],
                     new Random(count).ints(count, 8, 400_000).toArray());
-            large = StateCipher.assignPaddedLength(PolicyChanges.replacePolicy(state, policy, 0));
+            large = StateCipher.assignPaddedLength(PolicyChanges.replacePolicy(state, policy, 0), 0);
             byte[] ciphertext = cipher.encrypt(large);
             assertThat(ciphertext.length).isIn(2048, 4096);
             assertThat(cipher.decrypt(ciphertext, keys)).isEqualTo(large);
         }
         assertThat(cipher.encrypt(StateCipher.assignPaddedLength(
-                        large.toBuilder().clearPolicy().build())))
+                        large.toBuilder().clearPolicy().build(), 0)))
                 .hasSize(4096);
     }
 
@@ -106,10 +107,10 @@ class StateCipherTest {
 
     @Test
     void recordPastTheLimitIsCompressedOrRefused() throws IOException {
-        NetworkState large = StateCipher.assignPaddedLength(addExemptions(10_000, false));
+        NetworkState large = StateCipher.assignPaddedLength(addExemptions(10_000, false), 0);
         assertThat(large.getSerializedSize()).isGreaterThan(4 * StateCipher.MAX_LENGTH);
         assertThat(cipher.decrypt(cipher.encrypt(large), keys).equals(large)).isTrue();
-        assertThatThrownBy(() -> StateCipher.assignPaddedLength(addExemptions(5000, true)))
+        assertThatThrownBy(() -> StateCipher.assignPaddedLength(addExemptions(5000, true), 0))
                 .isInstanceOf(BadInputException.class)
                 .hasMessageContaining("the limit is 1048576");
     }

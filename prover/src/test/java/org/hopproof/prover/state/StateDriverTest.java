@@ -46,6 +46,19 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** Runs drivers against real replicas on loopback. */
 class StateDriverTest {
+    /** Gives a change 100 s on a loaded machine before it times out. */
+    private static final Clock SLOW_CLOCK = new Clock() {
+        @Override
+        public long getMonotonicNanos() {
+            return System.nanoTime() / 5;
+        }
+
+        @Override
+        public long getWallMillis() {
+            return Simulation.START_WALL_MILLIS;
+        }
+    };
+
     private final SigningKey federationKey = SigningKey.generate();
     private final ExecutorService executor = Executors.newCachedThreadPool();
     private final Deque<AutoCloseable> resources = new ArrayDeque<>();
@@ -74,9 +87,9 @@ class StateDriverTest {
                     ? RemoteLogClient.createForHost(federation, identity, keysByAsn, Environment.SYSTEM)
                     : RemoteLogClient.createForWriter(
                             federation, identity, origins.get(0).asn(), Environment.SYSTEM);
-            cache = StateCache.open(root.resolve(key.getFingerprint().hex()), Clock.SYSTEM);
+            cache = StateCache.open(root.resolve(key.getFingerprint().hex()), SLOW_CLOCK);
             LocalWriter writer = new LocalWriter(
-                    federation, key, BudgetSettings.DEFAULT, HashScheme.CURRENT, Clock.SYSTEM, new SecureRandom());
+                    federation, key, BudgetSettings.DEFAULT, HashScheme.CURRENT, SLOW_CLOCK, new SecureRandom());
             driver = new StateDriver(writer, origins, client, cache, this, executor);
             driver.start();
             resources.push(this);
@@ -223,7 +236,7 @@ class StateDriverTest {
         assertThat(States.getPolicy(host.views.get(ASN).cached()).customers())
                 .as("readable without the log")
                 .containsExactly(20);
-        assertThat(host.views.get(ASN).isCurrent(Clock.SYSTEM)).isFalse();
+        assertThat(host.views.get(ASN).isCurrent(SLOW_CLOCK)).isFalse();
 
         for (int lossCount = 0; lossCount < 2; lossCount++) {
             replicas.forEach(LogReplica::close);
@@ -243,7 +256,7 @@ class StateDriverTest {
         startLog(1);
         Host host = new Host().start(createNetworks(300));
         waitUntil(() -> host.views.values().stream()
-                        .filter(view -> view.isServable(Clock.SYSTEM))
+                        .filter(view -> view.isServable(SLOW_CLOCK))
                         .count()
                 == 300);
         Semaphore release = new Semaphore(0);

@@ -18,6 +18,7 @@ import org.hopproof.log.directory.NetworkKeys;
 import org.hopproof.log.register.LogState;
 import org.hopproof.prover.budget.BudgetSettings;
 import org.hopproof.prover.state.PolicyChanges.PolicyVersion;
+import org.hopproof.prover.state.StateDifferences.Difference;
 import org.hopproof.prover.state.proto.ExemptionRule;
 import org.hopproof.prover.state.proto.LookupEntry;
 import org.hopproof.prover.state.proto.NetworkState;
@@ -54,6 +55,35 @@ class StateSynchronizerTest {
         assertThat(host.applyChange(PolicyChanges.rollBackPolicy(237, 256L)).policyVersion())
                 .isEqualTo(257);
         assertThat(States.getPolicy(host.getState()).customers()).hasSize(237);
+    }
+
+    @Test
+    void lateCopyOfAnEarlierWriteAppliesItsChangeOnce() {
+        CompletableFuture<Change.Receipt> first = host.synchronizer.submitChange(
+                PolicyChanges.rollBackPolicy(1, 1L).andThen(addCustomer(20)));
+        StateWrite timedOut = host.planWrite();
+        host.synchronizer.handleFailure(timedOut, "timeout");
+        host.advanceTime(1000);
+        host.syncLog();
+        CompletableFuture<Change.Receipt> second = host.synchronizer.submitChange(addCustomer(21));
+        StateWrite next = host.planWrite();
+        network.log.submit(host.key.getFingerprint(), timedOut.getTransaction());
+        host.sendWrite(next);
+        host.runUntilIdle();
+        assertThat(first).isCompletedWithValue(new Change.Receipt(2, 1));
+        assertThat(second).isCompletedWithValue(new Change.Receipt(3, 1));
+    }
+
+    @Test
+    void directoryAheadOfEveryRecordWaitsForALaterCache() {
+        SteppedWriter other = network.addHost(BudgetSettings.DEFAULT);
+        LogState earlier = network.log.getState();
+        other.applyChange(setPolicy(2));
+        network.log.rollBack(new LogState(network.getDirectory(), earlier.registers()));
+        assertThatThrownBy(() -> host.applyChange(addCustomer(20))).hasMessageContaining("later epoch");
+        assertThat(other.runUntilIdle()).isEqualTo(StateStatus.READY);
+        assertThat(host.runUntilIdle()).isEqualTo(StateStatus.READY);
+        assertThat(getEpoch()).isEqualTo(2);
     }
 
     @Test
@@ -233,7 +263,12 @@ class StateSynchronizerTest {
         network.log.rollBack(earlier);
         other.applyChange(setPolicy(3, 30).andThen(AccessChanges.rotateKeys(NetworkKeys.generate())));
         assertThat(host.runUntilIdle()).isEqualTo(StateStatus.CONFLICT);
-        assertThat(States.getPolicy(host.view.conflicting()).providers()).containsExactly(3);
+        assertThat(StateDifferences.compareRecords(host.view.cached(), host.view.conflicting()))
+                .containsExactly(
+                        new Difference("providers", List.of("AS2"), List.of("AS3")),
+                        new Difference("customers", List.of("AS20"), List.of("AS30")),
+                        new Difference("keys", List.of(), List.of()),
+                        new Difference("router_credential", List.of(), List.of()));
 
         assertThat(host.applyChange(Change.resolveConflict(true)).policyVersion())
                 .isEqualTo(3);
