@@ -21,7 +21,7 @@ record EnforcementHealth(List<RouterEnforcement> routers) {
             }
             if (router.isOverLimit()) {
                 warnings.add("rejections would leave " + router.unroutedPrefixCount() + " prefixes of " + name
-                        + " without a route, which is over the limit, so they keep their routes;"
+                        + " without a route, which is over the limit for a neighbor, so the incident that exceeds it keeps its routes;"
                         + " run 'hopproof enforcement routes'");
             }
             if (router.malformedCount() > 0) {
@@ -67,7 +67,7 @@ record EnforcementHealth(List<RouterEnforcement> routers) {
                 "exempt_routes", "Routes that an exemption keeps in use.", sumCounts(RouterEnforcement::exemptCount));
         series.addGauge(
                 "unrouted_prefixes",
-                "Prefixes with only rejected routes, summed over the BGP routers.",
+                "Prefixes with only rejected routes and no covering one, summed over the BGP routers.",
                 sumCounts(RouterEnforcement::unroutedPrefixCount));
         series.addGauge(
                 "routers_over_limit",

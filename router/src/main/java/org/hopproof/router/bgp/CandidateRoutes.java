@@ -1,5 +1,6 @@
 package org.hopproof.router.bgp;
 
+import org.hopproof.router.enforcement.PrefixKey;
 import io.netty.util.NetUtil;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -67,6 +68,9 @@ final class CandidateRoutes {
     /** The routes whose last result was {@link RouteVerdict#NOT_EVALUATED}. */
     private final BitSet unevaluatedIndices = new BitSet();
 
+    /** The accepted routes, except for new ones that await their verdict. They carry the traffic of more specific prefixes. */
+    private final BitSet usableIndices = new BitSet();
+
     /** The cluster id with which the router last reflected a route to the node, or 0. */
     private int clusterId;
 
@@ -117,6 +121,42 @@ final class CandidateRoutes {
         return verdictCodes[index] == RELAYED_REJECTION;
     }
 
+    /** Returns whether a less specific prefix than that of {@code route} has a usable route. */
+    boolean hasCoveringRoute(Update route) {
+        Update cover = new Update();
+        for (int length = route.prefixLength - 1; length >= 0; length--) {
+            PrefixKey.create(route, length).copyTo(cover);
+            int index = prefixes.findPrefix(cover);
+            if (index != PrefixIndex.ABSENT && (usableIndices.get(index) || hasUsableSibling(index))) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Returns whether another route of the prefix of {@code firstIndex} is usable. */
+    boolean hasUsableSibling(int firstIndex) {
+        int index = prefixes.getNextIndex(firstIndex);
+        while (index != firstIndex && !usableIndices.get(index)) {
+            index = prefixes.getNextIndex(index);
+        }
+        return index != firstIndex;
+    }
+
+    private void updateUsability(int index) {
+        boolean isUsable = isAccepted(index) && (verdictCodes[index] != NO_VERDICT || !store.isPending(index));
+        if (isUsable != usableIndices.get(index)) {
+            usableIndices.set(index, isUsable);
+            returnedRoutes.onUsabilityChange(index, isUsable);
+        }
+    }
+
+    /** Returns where a rejected route comes from, for the limit. */
+    UnroutedPrefixLimit.Source getSource(int index) {
+        return new UnroutedPrefixLimit.Source(
+                Exemption.getNeighbor(readVerifiedRoute(index)), details[index], getVerdictCode(index) == RouteVerdict.MALFORMED);
+    }
+
     /** Returns whether a leak or a relayed rejection is only held, because its node has a stale log. */
     boolean isHeld(int index) {
         return heldIndices.get(index);
@@ -162,6 +202,7 @@ final class CandidateRoutes {
         setVerdictCode(index, RELAYED_REJECTION);
         details[index] = pathHash;
         heldIndices.set(index, isHeld);
+        updateUsability(index);
         returnedRoutes.onRelayedRejection(index);
     }
 
@@ -204,6 +245,7 @@ final class CandidateRoutes {
             // An internal route has no hop to verify, but may be the alternative to a leak.
             store.unwatchRoute(index);
         }
+        updateUsability(index);
         returnedRoutes.onRouteChange(index);
         return index;
     }
@@ -242,6 +284,7 @@ final class CandidateRoutes {
         setAttributes(index, HashSlots.ABSENT);
         setVerdictCode(index, NO_VERDICT);
         store.unwatchRoute(index);
+        updateUsability(index);
         if (!returnedRoutes.onRouteChange(index)) {
             store.removeRoute(index);
         }
@@ -302,6 +345,7 @@ final class CandidateRoutes {
         } else {
             setVerdictCode(index, code);
         }
+        updateUsability(index);
         returnedRoutes.onVerdict(index, wasRejected);
     }
 

@@ -1,5 +1,7 @@
 package org.hopproof.router.bgp;
 
+import org.hopproof.core.path.Asn;
+import org.hopproof.router.enforcement.PrefixKey;
 import static org.hopproof.router.session.PrefixIndex.ABSENT;
 
 import io.netty.util.NetUtil;
@@ -41,8 +43,11 @@ final class ReturnedRoutes {
     /** The route is among the alternatives of the prefix that is being sent. */
     private static final byte SELECTED = 4;
 
-    /** On one rejected route of each prefix that {@link #limit} counts. */
+    /** On one route of each prefix that has only rejected ones. */
     private static final byte UNROUTED = 8;
+
+    /** The route is rejected, but stays in use because its source is over the {@link #limit}. */
+    private static final byte RELEASED = 16;
 
     /** Distinguishes the path identifier of a second rejection. Routers count theirs up from 0. */
     private static final int SECOND_REJECTION_BIT = Integer.MIN_VALUE;
@@ -60,6 +65,7 @@ final class ReturnedRoutes {
     private final IntArrayFIFOQueue sendQueue = new IntArrayFIFOQueue();
     private final IntArrayList siblings = new IntArrayList();
     private final Update prefix = new Update();
+    private final Update changedPrefix = new Update();
     private @Nullable VerdictSender sender;
     private boolean isSending;
 
@@ -85,7 +91,7 @@ final class ReturnedRoutes {
         this.routes = routes;
         this.awaitedFamilies = awaitedFamilies;
         this.connection = connection;
-        limit = new UnroutedPrefixLimit(routes.router.getRules().getMaxUnroutedPrefixes());
+        limit = new UnroutedPrefixLimit(routes.router.getRules().getMaxUnroutedPrefixes(), this::enqueuePrefix, this::logRelease, connection::addMemoryUsage);
         foreignRejections = new ForeignRejections(routes);
         deferredPrefixes = new DeferredPrefixes(connection.getContext().tableLoop(), this::onDeferralTimeout);
     }
@@ -198,12 +204,12 @@ final class ReturnedRoutes {
         if (!routes.isRejected(index)) {
             return Action.EXEMPT;
         }
-        if (limit.isExceeded() && isUnrouted(index)) {
+        if ((flags[index] & RELEASED) != 0) {
             return Action.OVER_LIMIT;
         }
         Update route = new Update();
         routes.prefixes.readPrefix(index, route);
-        return mayReject(route) && !(fibSuppression.isDetected() && isUnrouted(index))
+        return mayReject(route) && !(fibSuppression.isDetected() && hasOnlyRejectedRoutes(index))
                 ? Action.REJECTED
                 : Action.WOULD_REJECT;
     }
@@ -212,8 +218,14 @@ final class ReturnedRoutes {
         return !routes.router.isReportOnly() && !routes.inheritingAggregates.coversPrefix(route);
     }
 
-    /** Returns whether its rejections leave the prefix of {@code firstIndex} without a route. */
-    boolean isUnrouted(int firstIndex) {
+    /** Returns whether its rejections leave the prefix of {@code index} without a route, and without a covering one. */
+    boolean isUnrouted(int index) {
+        Update route = new Update();
+        routes.prefixes.readPrefix(index, route);
+        return limit.isCounted(PrefixKey.create(route, route.prefixLength));
+    }
+
+    private boolean hasOnlyRejectedRoutes(int firstIndex) {
         int index = firstIndex;
         while ((flags[index] & UNROUTED) == 0) {
             index = routes.prefixes.getNextIndex(index);
@@ -313,7 +325,7 @@ final class ReturnedRoutes {
 
     /** A withdrawn route keeps its index while the router holds a returned route with its path identifier. */
     private void releaseRoute(int index) {
-        flags[index] &= UNROUTED;
+        flags[index] &= UNROUTED | RELEASED;
         if (!routes.hasAttributes(index) && returnedStates[index] == NOT_RETURNED) {
             deferredPrefixes.removeRoute(index);
             routes.store.removeRoute(index);
@@ -339,9 +351,6 @@ final class ReturnedRoutes {
                     sendChanges(index, target);
                 }
                 releaseRoute(index);
-                if (limit.updateState()) {
-                    onLimitChange();
-                }
             }
             if (sendQueue.isEmpty() && isEndOfRibDue()) {
                 target.writeEndOfRib(completeFamilies & ~answeredFamilies);
@@ -356,13 +365,25 @@ final class ReturnedRoutes {
         isSending = false;
     }
 
-    private void onLimitChange() {
-        if (limit.isExceeded()) {
-            connection.logWarning("rejections would leave more than max_unrouted_prefixes = "
-                    + routes.router.getRules().getMaxUnroutedPrefixes()
-                    + " prefixes without a route; their routes stay in use");
+    private void logRelease(UnroutedPrefixLimit.Source source) {
+        connection.logWarning("rejections would leave more than max_unrouted_prefixes = "
+                + routes.router.getRules().getMaxUnroutedPrefixes() + " prefixes from " + Asn.format(source.neighbor())
+                + " without a route; " + (source.leaker() == 0 ? "routes without a single leaker" : "the leaks of " + Asn.format(source.leaker()))
+                + " stay in use for those prefixes");
+    }
+
+    private void enqueuePrefix(PrefixKey key) {
+        Update route = new Update();
+        key.copyTo(route);
+        enqueueRoute(routes.prefixes.findPrefix(route));
+    }
+
+    /** Follows a route that has become usable for more specific prefixes, or has ceased to be. */
+    void onUsabilityChange(int index, boolean isUsable) {
+        routes.prefixes.readPrefix(index, changedPrefix);
+        if (limit.mayHaveLongerPrefix(changedPrefix.ipVersion, changedPrefix.prefixLength) && !routes.hasUsableSibling(index)) {
+            limit.handleCoverChange(PrefixKey.create(changedPrefix, changedPrefix.prefixLength), isUsable);
         }
-        enqueueUnroutedPrefixes();
     }
 
     private void enqueueUnroutedPrefixes() {
@@ -413,24 +434,26 @@ final class ReturnedRoutes {
     private void sendPrefix(int firstIndex, VerdictSender target) {
         boolean wasUnrouted = loadSiblings(firstIndex);
         int rejectedIndex = findRejectedSibling(firstIndex);
-        boolean isEnforced = rejectedIndex != ABSENT && mayReject(prefix);
-        List<Alternative> alternatives = List.of();
         foreignRejections.loadPrefix(siblings);
-        if (rejectedIndex == ABSENT && foreignRejections.overridesHold() && !routes.router.isReportOnly()) {
-            alternatives = findAlternatives(target);
-            isEnforced = !alternatives.isEmpty();
-        } else if (rejectedIndex != ABSENT) {
-            alternatives = target.isStrict ? List.of() : findAlternatives(target);
-            if (target.isStrict ? !hasAcceptedSibling() : alternatives.isEmpty()) {
-                if (isEnforced
-                        && !target.isStrict
-                        && (!wasUnrouted || startsRejection())
-                        && deferPrefix(rejectedIndex)) {
-                    return;
-                }
-                flags[rejectedIndex] |= UNROUTED;
-                isEnforced &= limit.addPrefix() && !fibSuppression.isDetected();
+        boolean isEnforced = rejectedIndex == ABSENT
+                ? foreignRejections.overridesHold() && !routes.router.isReportOnly()
+                : mayReject(prefix);
+        List<Alternative> alternatives =
+                target.isStrict || (rejectedIndex == ABSENT && !isEnforced) ? List.of() : findAlternatives(target);
+        if (rejectedIndex != ABSENT && (target.isStrict ? !hasAcceptedSibling() : alternatives.isEmpty())) {
+            if (isEnforced && !target.isStrict && (!wasUnrouted || startsRejection()) && deferPrefix(rejectedIndex)) {
+                return;
             }
+            flags[rejectedIndex] |= UNROUTED;
+            // Another source's rejection must still outrank its route, so the released routes become alternatives.
+            if (countPrefix()) {
+                isEnforced &= siblings.intStream().anyMatch(this::needsRejection);
+                alternatives = isEnforced ? findAlternatives(target) : alternatives;
+            }
+            isEnforced &= !fibSuppression.isDetected();
+        } else {
+            limit.removePrefix(PrefixKey.create(prefix, prefix.prefixLength));
+            isEnforced &= rejectedIndex != ABSENT || !alternatives.isEmpty();
         }
         boolean isRejectionSelected = isEnforced && alternatives.isEmpty();
         if (isRejectionSelected
@@ -460,7 +483,7 @@ final class ReturnedRoutes {
         }
     }
 
-    /** Fills {@link #siblings}, and takes the prefix out of the limit's count. Returns whether it was counted. */
+    /** Fills {@link #siblings}, and returns whether the prefix had only rejected routes. */
     private boolean loadSiblings(int firstIndex) {
         boolean wasUnrouted = false;
         siblings.clear();
@@ -468,20 +491,39 @@ final class ReturnedRoutes {
         do {
             siblings.add(index);
             wasUnrouted |= (flags[index] & UNROUTED) != 0;
-            flags[index] &= ~(DIRTY | UNROUTED);
+            flags[index] &= ~(DIRTY | UNROUTED | RELEASED);
             index = routes.prefixes.getNextIndex(index);
         } while (index != firstIndex);
-        if (wasUnrouted) {
-            limit.removePrefix();
-        }
         return wasUnrouted;
     }
 
-    /** Returns whether the loaded prefix, which the limit has counted while it kept its routes, now loses them. */
+    /** Gives the loaded prefix, which has only rejected routes, to the limit. Returns whether that releases any of them. */
+    private boolean countPrefix() {
+        PrefixKey key = PrefixKey.create(prefix, prefix.prefixLength);
+        if (routes.hasCoveringRoute(prefix)) {
+            limit.putPrefix(key, List.of());
+            return false;
+        }
+        limit.putPrefix(key, siblings.intStream().filter(routes::isRejected).mapToObj(routes::getSource).distinct().toList());
+        int[] releasedIndices = siblings.intStream().filter(this::isSourceReleased).toArray();
+        for (int index : releasedIndices) {
+            flags[index] |= RELEASED;
+        }
+        return releasedIndices.length > 0;
+    }
+
+    private boolean isSourceReleased(int index) {
+        return limit.isExceeded() && routes.isRejected(index) && limit.isReleased(routes.getSource(index));
+    }
+
+    private boolean needsRejection(int index) {
+        return routes.isRejected(index) && (flags[index] & RELEASED) == 0;
+    }
+
+    /** Returns whether the loaded prefix, which has kept its routes although all are rejected, now loses them. */
     private boolean startsRejection() {
-        return !limit.isExceeded()
-                && !fibSuppression.isDetected()
-                && siblings.intStream().noneMatch(index -> RouteVerdict.isRejected((byte) returnedStates[index]));
+        return !fibSuppression.isDetected()
+                && siblings.intStream().noneMatch(index -> RouteVerdict.isRejected((byte) returnedStates[index]) || isSourceReleased(index));
     }
 
     private boolean hasAcceptedSibling() {
@@ -515,7 +557,7 @@ final class ReturnedRoutes {
         List<Alternative> alternatives = new ArrayList<>();
         for (int position = 0; position < siblings.size(); position++) {
             int index = siblings.getInt(position);
-            if (routes.isAccepted(index) && !foreignRejections.rejectsRoute(index)) {
+            if ((routes.isAccepted(index) || (flags[index] & RELEASED) != 0) && !foreignRejections.rejectsRoute(index)) {
                 Alternative alternative =
                         routes.encoder.createAlternative(index, routes.getAttributes(index), target.nextHops);
                 if (alternative == null) {
@@ -552,7 +594,7 @@ final class ReturnedRoutes {
         }
         for (int position = 0; position < siblings.size(); position++) {
             int index = siblings.getInt(position);
-            if (routes.isRejected(index)) {
+            if (needsRejection(index)) {
                 sendRejection(index, target);
                 flags[index] |= SELECTED;
             }

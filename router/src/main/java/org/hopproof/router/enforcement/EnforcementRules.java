@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 
 /** What one network's BGP sessions do with the routes that their verdicts reject. Immutable. */
 public final class EnforcementRules {
-    /** About 2% of a full table: room for the prefixes that only the leaker of a full table has. */
+    /** For each neighbor, about 2% of a full table: room for the prefixes that only the leaker of a full table has. */
     public static final int DEFAULT_MAX_UNROUTED_PREFIXES = 25_000;
 
     public static final EnforcementRules DEFAULT =

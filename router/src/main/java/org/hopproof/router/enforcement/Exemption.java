@@ -181,7 +181,7 @@ public record Exemption(
     }
 
     /** Returns the session's peer where the router states it, and otherwise the first AS. */
-    static int getNeighbor(Update route) {
+    public static int getNeighbor(Update route) {
         return route.neighborAsn != 0 || route.pathLength == 0 ? route.neighborAsn : route.path[0];
     }
 

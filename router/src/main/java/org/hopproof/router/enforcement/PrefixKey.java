@@ -2,8 +2,8 @@ package org.hopproof.router.enforcement;
 
 import org.hopproof.core.path.Update;
 
-/** A prefix as the key of a map or a set. */
-public record PrefixKey(int ipVersion, int length, long high, long low) {
+/** A prefix as the key of a map or a set. In its order, a prefix is followed by all of its more specific ones. */
+public record PrefixKey(int ipVersion, int length, long high, long low) implements Comparable<PrefixKey> {
     /** Returns the prefix of {@code length} bits that covers {@code route}. */
     public static PrefixKey create(Update route, int length) {
         return new PrefixKey(
@@ -11,6 +11,31 @@ public record PrefixKey(int ipVersion, int length, long high, long low) {
                 length,
                 maskBits(route.prefixHigh, length),
                 maskBits(route.prefixLow, length - Long.SIZE));
+    }
+
+    public void copyTo(Update route) {
+        route.ipVersion = ipVersion;
+        route.prefixLength = length;
+        route.prefixHigh = high;
+        route.prefixLow = low;
+    }
+
+    public boolean contains(PrefixKey other) {
+        return other.ipVersion == ipVersion
+                && other.length >= length
+                && maskBits(other.high, length) == high
+                && maskBits(other.low, length - Long.SIZE) == low;
+    }
+
+    @Override
+    public int compareTo(PrefixKey other) {
+        if (ipVersion != other.ipVersion) {
+            return Integer.compare(ipVersion, other.ipVersion);
+        }
+        if (high != other.high) {
+            return Long.compareUnsigned(high, other.high);
+        }
+        return low != other.low ? Long.compareUnsigned(low, other.low) : Integer.compare(length, other.length);
     }
 
     private static long maskBits(long bits, int keptCount) {

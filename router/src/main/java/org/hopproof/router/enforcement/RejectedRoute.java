@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param leakHeld whether the leak is no longer proven, and the node holds its rejection while the log is stale
  * @param leaker null unless exactly one network leaked the route
  * @param exemption the id of the exemption that covers the route
- * @param isUnrouted whether the prefix has only rejected routes
+ * @param isUnrouted whether the prefix has only rejected routes, and no covering one
  */
 public record RejectedRoute(
         String router,

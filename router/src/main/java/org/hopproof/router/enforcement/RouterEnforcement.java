@@ -8,8 +8,8 @@ import org.jspecify.annotations.Nullable;
  * @param leakCount the routes with a proven leak and no exemption
  * @param malformedCount the routes with a malformed path and no exemption
  * @param exemptCount the routes of either kind with an exemption
- * @param unroutedPrefixCount the prefixes that have only rejected routes
- * @param isOverLimit whether those are so many that they keep their routes
+ * @param unroutedPrefixCount the prefixes that have only rejected routes, and no covering one
+ * @param isOverLimit whether one neighbor has so many of those that an incident keeps its routes
  * @param missingTokenCount the routes from the router's own neighbors that lack this network's import token
  * @param clusterId the router's cluster id if it is not its router id, once it has reflected an iBGP route to the node
  * @param inheritingAggregate an "as-set" aggregate that a rejection inside it would withdraw, so that it gets none
