@@ -108,7 +108,7 @@ public class RouterTableBenchmark {
             listener = BgpSpeaker.start(BgpSettings.of(ASN, ANY_PORT, ROUTERS), context);
             table = encoder.encodeUpdates(true).bytes();
         } else {
-            listener = BmpListener.start(BmpSettings.of(ASN, ANY_PORT, ROUTERS), asn -> true, context);
+            listener = BmpListener.start(BmpSettings.of(ASN, ANY_PORT, ROUTERS), context);
             table = encoder.encodeBmp().bytes();
         }
     }

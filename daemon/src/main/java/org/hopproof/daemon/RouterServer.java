@@ -48,7 +48,7 @@ public final class RouterServer implements AutoCloseable {
 
     public RouterListener listen(BmpSettings settings) throws IOException {
         Node node = getNode("bmp", settings.asn());
-        return addListener(BmpListener.start(settings, node.getProver()::isNeighborListed, createContext(node)));
+        return addListener(BmpListener.start(settings, createContext(node)));
     }
 
     private RouterListener addListener(RouterListener listener) {

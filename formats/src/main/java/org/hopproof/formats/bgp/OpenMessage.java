@@ -50,6 +50,9 @@ public final class OpenMessage {
     /** The sender's own role (RFC 9234). */
     public Role role = Role.UNSPECIFIED;
 
+    /** Whether the Role capabilities differ, which RFC 9234 makes an error. {@link #role} is then unspecified. Only parsed. */
+    public boolean hasRoleConflict;
+
     /** Sets of {@link Family families}. */
     public int families;
 
@@ -57,6 +60,7 @@ public final class OpenMessage {
     public int addPathReceiveFamilies;
 
     private boolean hasMultiprotocolCapability;
+    private int roleNumber = -1;
 
     /** Parses the bytes after the message header. Unknown capabilities are ignored. */
     public static OpenMessage parse(ByteReader body) {
@@ -107,7 +111,12 @@ public final class OpenMessage {
             case EXTENDED_MESSAGE -> hasExtendedMessages = true;
             case HOSTNAME -> hasHostname = true;
             case ENHANCED_ROUTE_REFRESH -> hasEnhancedRouteRefresh = true;
-            case ROLE -> role = PeeringRoles.decodeRole(value.readUnsignedByte());
+            case ROLE -> {
+                int number = value.readUnsignedByte();
+                hasRoleConflict |= roleNumber >= 0 && number != roleNumber;
+                roleNumber = number;
+                role = hasRoleConflict ? Role.UNSPECIFIED : PeeringRoles.decodeRole(number);
+            }
             case GRACEFUL_RESTART -> {
                 sendsEndOfRib = true;
                 isRestarting = value.getRemaining() >= 2 && (value.readUnsignedShort() & RESTART_STATE_FLAG) != 0;

@@ -4,7 +4,8 @@ import org.hopproof.core.path.Update;
 
 /**
  * Decodes the AS path and the large communities from indexed attributes. Leading confederation segments are dropped, since
- * their hops lie inside one network, and AS4_PATH is merged as in RFC 6793. Not thread-safe.
+ * their hops lie inside one network, but an AS_CONFED_SET counts as an AS_SET (RFC 9774).
+ * AS4_PATH is merged as in RFC 6793. Not thread-safe.
  */
 public final class RouteDecoder {
     public static final int AS_SET = 1;
@@ -31,9 +32,9 @@ public final class RouteDecoder {
         int as4HopCount = hasFourByteAsns ? 0 : countAs4Hops(attributes);
         boolean usesAs4Path = as4HopCount > 0 && as4HopCount <= hopCount;
         attributes.getValue(AttributeType.AS_PATH, value);
-        appendHops(value, hasFourByteAsns, usesAs4Path ? hopCount - as4HopCount : hopCount, route);
+        appendHops(value, hasFourByteAsns, usesAs4Path ? hopCount - as4HopCount : hopCount, false, route);
         if (usesAs4Path) {
-            appendHops(attributes.getValue(AttributeType.AS4_PATH, value), true, as4HopCount, route);
+            appendHops(attributes.getValue(AttributeType.AS4_PATH, value), true, as4HopCount, true, route);
         }
         int count =
                 attributes.getValue(AttributeType.LARGE_COMMUNITY, communities).getRemaining() / (3 * Integer.BYTES);
@@ -79,7 +80,7 @@ public final class RouteDecoder {
         return hopCount;
     }
 
-    private void appendHops(ByteReader path, boolean hasFourByteAsns, int maxHopCount, Update route) {
+    private void appendHops(ByteReader path, boolean hasFourByteAsns, int maxHopCount, boolean isAs4Path, Update route) {
         int remainingHopCount = maxHopCount;
         while (path.hasRemaining()) {
             int segmentType = path.readUnsignedByte();
@@ -89,7 +90,9 @@ public final class RouteDecoder {
                 appendCount = Math.min(asnCount, remainingHopCount);
                 remainingHopCount -= appendCount;
             } else if (segmentType != AS_SET) {
-                hasConfederationSegment = true;
+                // RFC 6793 discards these segments of AS4_PATH, which any distant AS can add.
+                hasConfederationSegment |= !isAs4Path;
+                route.hasAsSet |= segmentType == AS_CONFED_SET && !isAs4Path;
             } else if (remainingHopCount > 0) {
                 appendCount = asnCount;
                 remainingHopCount--;

@@ -187,7 +187,12 @@ public final class UpdateParser {
     /** Returns {@code target}, set to cover the next hop of the current announcement. */
     public ByteReader getNextHop(ByteReader target) {
         return isMultiprotocol
-                ? target.copyRange("next hop", multiprotocolNextHop)
+                ? getMultiprotocolNextHop(target)
                 : attributes.getValue(AttributeType.NEXT_HOP, target);
+    }
+
+    /** Returns {@code target}, set to cover the next hop in MP_REACH_NLRI. It is undefined without a {@link Family}'s. */
+    public ByteReader getMultiprotocolNextHop(ByteReader target) {
+        return target.copyRange("next hop", multiprotocolNextHop);
     }
 }

@@ -17,6 +17,7 @@ import org.hopproof.router.session.RouterStatus;
 /**
  * The totals of a host's configured BGP and BMP routers.
  *
+ * @param unverifiedCount the established BMP routers that have sent no route that can be verified
  * @param lostSessionCount the established sessions that have ended since the host started
  * @param firstAsMismatchCount the BMP updates since then whose first AS is not their peer
  * @param unlistedNeighborCount the neighbors that these routers have and their network's policy lacks
@@ -24,6 +25,7 @@ import org.hopproof.router.session.RouterStatus;
 public record RouterSummary(
         int establishedCount,
         int downCount,
+        int unverifiedCount,
         long lostSessionCount,
         long firstAsMismatchCount,
         int unlistedNeighborCount) {
@@ -40,6 +42,7 @@ public record RouterSummary(
         return new RouterSummary(
                 establishedCount,
                 routers.size() - establishedCount,
+                (int) routers.stream().filter(router -> router.warning() != null).count(),
                 routers.stream().mapToLong(RouterStatus::lostSessionCount).sum(),
                 routers.stream().mapToLong(RouterStatus::firstAsMismatchCount).sum(),
                 unlistedCount);

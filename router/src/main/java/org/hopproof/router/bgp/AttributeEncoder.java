@@ -20,8 +20,8 @@ final class AttributeEncoder {
     private static final int GRACEFUL_SHUTDOWN = 0xFFFF0000;
     private static final int LLGR_STALE = 0xFFFF0006;
 
-    /** 240.0.0.0, from a reserved range in which no router has its id. */
-    private static final int FIRST_ORIGINATOR_ID = 0xF0000000;
+    /** 240.0.0.0/8, a reserved range. A router that has its id there nevertheless gets ids from 241.0.0.0/8. */
+    private static final int ORIGINATOR_ID_NETWORK = 240;
 
     private static final long REPLACED_CODES = 1L << AttributeType.NEXT_HOP.code
             | 1L << AttributeType.MP_REACH_NLRI.code
@@ -30,6 +30,7 @@ final class AttributeEncoder {
             | 1L << AttributeType.LARGE_COMMUNITY.code;
 
     private final int asn;
+    private final int routerId;
     private final int clusterId;
     private final UpdateParser parser = new UpdateParser();
     private final ByteReader value = new ByteReader();
@@ -41,12 +42,13 @@ final class AttributeEncoder {
     /** The cluster id differs for each router, so that a route that one router relays to another is verified. */
     AttributeEncoder(int asn, int routerId) {
         this.asn = asn;
+        this.routerId = routerId;
         clusterId = ~routerId;
     }
 
     /** Returns an instance for another thread. Thread-safe. */
     AttributeEncoder copy() {
-        return new AttributeEncoder(asn, ~clusterId);
+        return new AttributeEncoder(asn, routerId);
     }
 
     /** Returns whether a node returned this route to the router, which is now sending it back. */
@@ -82,8 +84,11 @@ final class AttributeEncoder {
 
     /** Returns whether {@code route} is an aggregate of routes with the next hop "::", or a neighbor's forgery of one. */
     boolean mayBeOwnAggregate(PathAttributes attributes, Update route) {
+        return hasOwnAggregator(attributes) && RouterCommunities.hasProperty(route, asn, RouterCommunities.NO_NEXT_HOP_PROPERTY);
+    }
+
+    boolean hasOwnAggregator(PathAttributes attributes) {
         return attributes.contains(AttributeType.AGGREGATOR)
-                && RouterCommunities.hasProperty(route, asn, RouterCommunities.NO_NEXT_HOP_PROPERTY)
                 && attributes.getValue(AttributeType.AGGREGATOR, value).readInt() == asn;
     }
 
@@ -175,7 +180,8 @@ final class AttributeEncoder {
      * @return the offset in {@code target} of the large communities
      */
     int writeStoredForm(PathAttributes attributes, Update route, ByteWriter target) {
-        attributes.copyAttributes(target, REPLACED_CODES);
+        // A router drops a route with its own id as ORIGINATOR_ID (RFC 4456, section 8).
+        attributes.copyAttributes(target, REPLACED_CODES | (isReflected(attributes) ? 0 : 1L << AttributeType.ORIGINATOR_ID.code));
         attributes.getValue(AttributeType.CLUSTER_LIST, clusterList);
         if (clusterList.hasRemaining()) {
             // The router put its own cluster id first, and would drop a route that has it.
@@ -211,7 +217,8 @@ final class AttributeEncoder {
     ReceivedAttributes encodeAlternative(ReceivedAttributes received, byte[] nextHop, int rank) {
         output.clear();
         if (rank > 0) {
-            writeIntAttribute(AttributeType.ORIGINATOR_ID, FIRST_ORIGINATOR_ID + rank);
+            int network = ORIGINATOR_ID_NETWORK + (routerId >>> 24 == ORIGINATOR_ID_NETWORK ? 1 : 0);
+            writeIntAttribute(AttributeType.ORIGINATOR_ID, (network << 24) + rank);
         }
         output.writeBytes(received.entry, 0, received.getLength());
         return finishEntry(nextHop);
@@ -260,9 +267,12 @@ final class AttributeEncoder {
         return parser.getAttributes();
     }
 
-    /** The node is a route reflector client, so the router adds ORIGINATOR_ID to the routes that it learned over iBGP. */
-    static boolean isReflected(PathAttributes attributes) {
-        return attributes.contains(AttributeType.ORIGINATOR_ID);
+    /**
+     * The node is a route reflector client, so the router adds ORIGINATOR_ID to the routes that it learned over iBGP.
+     * OpenBGPD also adds it to all others, with its own id.
+     */
+    boolean isReflected(PathAttributes attributes) {
+        return readUnsignedInt(attributes, AttributeType.ORIGINATOR_ID, routerId) != Integer.toUnsignedLong(routerId);
     }
 
     private long readUnsignedInt(PathAttributes attributes, AttributeType type, int defaultValue) {

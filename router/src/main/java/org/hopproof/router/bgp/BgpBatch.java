@@ -1,5 +1,6 @@
 package org.hopproof.router.bgp;
 
+import org.hopproof.formats.bgp.PathAttributes;
 import java.util.Objects;
 import org.hopproof.core.HashSlots;
 import org.hopproof.core.path.Role;
@@ -135,7 +136,7 @@ final class BgpBatch extends MessageBatch {
 
     private void addAnnouncements(Update route, boolean hasImportToken, AttributeEncoder storedFormEncoder) {
         boolean isAggregate = storedFormEncoder.isOwnAggregate(parser.getAttributes(), route);
-        boolean isExternal = route.pathLength > 0 && !isAggregate;
+        boolean isExternal = !isAggregate && (route.pathLength > 0 || isFromNeighbor(route, hasImportToken, storedFormEncoder));
         boolean mayBeAggregate =
                 isAggregate || (isExternal && storedFormEncoder.mayBeOwnAggregate(parser.getAttributes(), route));
         int kind = isExternal ? EXTERNAL_ROUTE : INTERNAL_ROUTE;
@@ -144,7 +145,7 @@ final class BgpBatch extends MessageBatch {
                 && isExternal
                 && route.role != Role.ROUTE_SERVER
                 && !parser.hasConfederationSegment()
-                && !AttributeEncoder.isReflected(parser.getAttributes());
+                && !storedFormEncoder.isReflected(parser.getAttributes());
         int position = -1;
         boolean isMultiprotocol = false;
         while (parser.nextAnnouncement()) {
@@ -165,6 +166,29 @@ final class BgpBatch extends MessageBatch {
                     mayBeAggregate && inheritsRejections(route, storedFormEncoder) ? aggregateKind : kind,
                     position);
         }
+    }
+
+    /**
+     * Returns whether a route with an empty path has passed an eBGP import policy, and so is malformed. The network's own
+     * routes can have the same communities: an aggregate inherits them, and an operator may add the role of a customer.
+     */
+    private boolean isFromNeighbor(Update route, boolean hasImportToken, AttributeEncoder storedFormEncoder) {
+        PathAttributes received = parser.getAttributes();
+        boolean isFromOtherRouter = storedFormEncoder.isReflected(received) || parser.hasConfederationSegment();
+        boolean mayBeOwn = isFromOtherRouter || !hasNextHop(received);
+        if (mayBeOwn && storedFormEncoder.hasOwnAggregator(received)) {
+            return false;
+        }
+        return route.neighborAsn != 0
+                || hasImportToken
+                || (route.role == Role.CUSTOMER ? !mayBeOwn : route.role != Role.UNSPECIFIED);
+    }
+
+    private boolean hasNextHop(PathAttributes received) {
+        ByteReader address = received.contains(AttributeType.MP_REACH_NLRI)
+                ? parser.getMultiprotocolNextHop(nextHop)
+                : received.getValue(AttributeType.NEXT_HOP, nextHop);
+        return !NextHops.isUnspecified(address.readRemainingBytes());
     }
 
     /** Returns whether {@code aggregate}, the current announcement, would inherit this router's rejections. */

@@ -189,6 +189,8 @@ final class BgpSession extends RouterConnection {
         int holdSeconds = Math.min(routerOpen.holdSeconds, HOLD_SECONDS);
         if (routerOpen.hasUnknownParameter) {
             failSession(Notification.UNSUPPORTED_PARAMETER, "OPEN has an optional parameter other than capabilities");
+        } else if (routerOpen.hasRoleConflict) {
+            failSession(Notification.ROLE_MISMATCH, "OPEN has Role capabilities with different values");
         } else if (routerOpen.asn != ownOpen.asn) {
             failSession(
                     Notification.BAD_PEER_AS,

@@ -4,7 +4,7 @@ import io.netty.buffer.ByteBuf;
 import org.hopproof.formats.bgp.ByteWriter;
 import org.hopproof.formats.bgp.MessageHeader;
 
-/** The NOTIFICATION messages that the speaker sends, with their error codes and subcodes (RFC 4271, 4486 and 6608). */
+/** The NOTIFICATION messages that the speaker sends, with their error codes and subcodes (RFC 4271, 4486, 6608 and 9234). */
 enum Notification {
     BAD_MARKER(1, 1),
     BAD_MESSAGE_LENGTH(1, 2),
@@ -16,6 +16,7 @@ enum Notification {
     UNSUPPORTED_PARAMETER(2, 4),
     UNACCEPTABLE_HOLD_TIME(2, 6),
     UNSUPPORTED_CAPABILITY(2, 7),
+    ROLE_MISMATCH(2, 11),
     MALFORMED_UPDATE(3, 1),
     HOLD_TIMER_EXPIRED(4, 0),
     UNEXPECTED_IN_OPEN_SENT(5, 1),

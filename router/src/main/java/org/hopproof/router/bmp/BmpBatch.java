@@ -1,7 +1,8 @@
 package org.hopproof.router.bmp;
 
+import org.hopproof.core.path.Asn;
 import java.util.Map;
-import java.util.function.IntPredicate;
+import org.hopproof.core.crypto.SecretHash;
 import org.hopproof.core.HashSlots;
 import org.hopproof.core.crypto.Sha256;
 import org.hopproof.core.path.Role;
@@ -23,12 +24,12 @@ final class BmpBatch extends MessageBatch {
 
     private final BmpSession session;
     private final int ownAsn;
-    private final IntPredicate isListed;
     private final Map<PeerKey, MonitoredPeer> peers;
     private final UpdateParser parser = new UpdateParser();
     private final PathIdDetector detector = new PathIdDetector();
     private final ByteReader body = new ByteReader();
     private final ByteReader firstReading = new ByteReader();
+    private final ByteReader nextHop = new ByteReader();
 
     /** The state with which each message was decoded. */
     private PeerState[] statesByMessage = {};
@@ -39,10 +40,9 @@ final class BmpBatch extends MessageBatch {
     private int flags;
     private int peerAsn;
 
-    BmpBatch(BmpSession session, int ownAsn, IntPredicate isListed, Map<PeerKey, MonitoredPeer> peers) {
+    BmpBatch(BmpSession session, int ownAsn, Map<PeerKey, MonitoredPeer> peers) {
         this.session = session;
         this.ownAsn = ownAsn;
-        this.isListed = isListed;
         this.peers = peers;
     }
 
@@ -63,7 +63,7 @@ final class BmpBatch extends MessageBatch {
             return false;
         }
         MonitoredPeer peer = peers.get(readPeerHeader(input));
-        if (peer == null || (flags & BmpFormat.ADJ_RIB_OUT_FLAG) != 0) {
+        if (peer == null || peer.skippedInstance != null || (flags & BmpFormat.ADJ_RIB_OUT_FLAG) != 0) {
             return false;
         }
         PeerState state = peer.state;
@@ -130,10 +130,9 @@ final class BmpBatch extends MessageBatch {
         }
         int kind = policyFlag | MonitoredPeer.ANNOUNCED;
         boolean isInternal = state.encoding().isInternal() || parser.hasConfederationSegment();
-        // A neighbor's path that is only the network's own ASN is malformed, and an internal one is the network's own
-        // route.
+        // A neighbor's path that is empty or only the network's own ASN is malformed, and an internal one is the network's own route.
         removeOwnPrepends(route, state, isInternal ? 0 : 1);
-        if (parser.getAttributeError() == null && route.pathLength > 0) {
+        if (parser.getAttributeError() == null && (route.pathLength > 0 || !isInternal)) {
             kind |= MonitoredPeer.VERIFIED;
             if (!isInternal && !setNeighbor(route, state)) {
                 kind |= MonitoredPeer.FIRST_AS_MISMATCH;
@@ -141,7 +140,8 @@ final class BmpBatch extends MessageBatch {
             routes.addContent(route);
         }
         while (parser.nextAnnouncement()) {
-            routes.addRow(route, parser.getPathId(), kind | getPathIdFlag(state), route.path[0]);
+            int detail = (kind & MonitoredPeer.FIRST_AS_MISMATCH) != 0 ? route.path[0] : hashRoute(route);
+            routes.addRow(route, parser.getPathId(), kind | getPathIdFlag(state), detail);
         }
     }
 
@@ -169,23 +169,22 @@ final class BmpBatch extends MessageBatch {
         }
     }
 
-    /**
-     * Returns false if the verifier will refuse the route because its first AS is not the peer. Only a transparent route
-     * server is exempt: the router's role says so, or else the peer has no role and is not in the policy, where its clients
-     * are.
-     */
-    private boolean setNeighbor(Update route, PeerState state) {
+    /** Returns false if the first AS is not the peer, so that the verifier refuses the route. A route server is exempt. */
+    private static boolean setNeighbor(Update route, PeerState state) {
         int neighborAsn = state.peer().asn;
-        route.role = state.role();
+        route.role = state.peer().getRole(state);
         route.neighborAsn = neighborAsn == RouteDecoder.AS_TRANS ? 0 : neighborAsn;
-        if (route.neighborAsn == 0 || route.path[0] == neighborAsn || route.role == Role.ROUTE_SERVER) {
-            return true;
+        return route.neighborAsn == 0 || route.pathLength == 0 || route.path[0] == neighborAsn || route.role == Role.ROUTE_SERVER;
+    }
+
+    /** Hashes the path and the global next hop of the current announcement. */
+    private int hashRoute(Update route) {
+        long hash = SecretHash.addInts(0, route.path, 0, route.pathLength);
+        parser.getNextHop(nextHop);
+        for (int count = Math.min(nextHop.getRemaining() / Integer.BYTES, 4); count > 0; count--) {
+            hash = SecretHash.addWord(hash, nextHop.readInt());
         }
-        if (route.role == Role.UNSPECIFIED && !isListed.test(neighborAsn)) {
-            route.role = Role.ROUTE_SERVER;
-            return true;
-        }
-        return false;
+        return (int) SecretHash.finishHash(hash);
     }
 
     @Override
@@ -222,6 +221,8 @@ final class BmpBatch extends MessageBatch {
             session.handleInitiation(input);
         } else if (type == BmpFormat.TERMINATION) {
             session.handleTermination();
+        } else if (type == BmpFormat.ROUTE_MIRRORING) {
+            session.skippedContent.addKind(SkippedContent.MIRRORING);
         } else if (type == BmpFormat.ROUTE_MONITORING || type == BmpFormat.PEER_UP || type == BmpFormat.PEER_DOWN) {
             try {
                 handlePeerMessage(type, input);
@@ -245,8 +246,15 @@ final class BmpBatch extends MessageBatch {
             // The local address and the two ports.
             input.skip(16 + 2 + 2);
             OpenMessage sentOpen = readOpen(input);
+            if (sentOpen.hasRoleConflict) {
+                session.logWarning("ignoring the different roles that the router states toward " + Asn.format(peerAsn));
+            }
             peer.state = peer.state.withOpenMessages(sentOpen, readOpen(input), isLocRib);
-        } else if ((flags & BmpFormat.ADJ_RIB_OUT_FLAG) == 0) {
+        } else if (peer.skippedInstance != null) {
+            session.skippedContent.addKind(SkippedContent.describeInstance(peer.skippedInstance));
+        } else if ((flags & BmpFormat.ADJ_RIB_OUT_FLAG) != 0) {
+            session.skippedContent.addKind(SkippedContent.ADJ_RIB_OUT);
+        } else {
             handleUpdate(peer, input);
         }
     }
@@ -269,7 +277,9 @@ final class BmpBatch extends MessageBatch {
         int startRow = routes.getRowCount();
         addRows(peer.state);
         peer.applyRows(routes, startRow, routes.getRowCount());
-        if (startRow == routes.getRowCount() && !isPostPolicy() && !parser.hasOtherFamily()) {
+        if (parser.hasOtherFamily()) {
+            session.skippedContent.addKind(SkippedContent.OTHER_FAMILIES);
+        } else if (startRow == routes.getRowCount() && !isPostPolicy()) {
             peer.onEndOfRib(parser.getAttributes().contains(AttributeType.MP_UNREACH_NLRI) ? Family.IPV6 : Family.IPV4);
         }
     }

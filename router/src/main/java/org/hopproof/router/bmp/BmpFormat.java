@@ -12,6 +12,10 @@ public final class BmpFormat {
     public static final int PEER_UP = 3;
     public static final int INITIATION = 4;
     public static final int TERMINATION = 5;
+    public static final int ROUTE_MIRRORING = 6;
+
+    /** The type of a peer outside any VRF. */
+    public static final int GLOBAL_PEER = 0;
 
     /** The peer type that stands for the router's own selected routes. Its flags have other meanings. */
     public static final int LOC_RIB_PEER = 3;

@@ -1,7 +1,6 @@
 package org.hopproof.router.bmp;
 
 import java.io.IOException;
-import java.util.function.IntPredicate;
 import org.hopproof.router.session.RouterContext;
 import org.hopproof.router.session.RouterListener;
 
@@ -12,14 +11,13 @@ import org.hopproof.router.session.RouterListener;
 public final class BmpListener {
     private BmpListener() {}
 
-    /** @param isListed returns on any thread whether the network's policy names an ASN */
-    public static RouterListener start(BmpSettings settings, IntPredicate isListed, RouterContext context)
+    public static RouterListener start(BmpSettings settings, RouterContext context)
             throws IOException {
         return RouterListener.start(
                 "BMP",
                 settings,
                 BmpSettings.DEFAULT_LISTEN,
                 context,
-                router -> new BmpSession(settings, isListed, router));
+                router -> new BmpSession(settings, router));
     }
 }

@@ -7,7 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.IntPredicate;
+import java.util.HashMap;
 import org.hopproof.core.path.Asn;
 import org.hopproof.formats.bgp.ByteReader;
 import org.hopproof.formats.bgp.MalformedMessageException;
@@ -24,8 +24,12 @@ import org.jspecify.annotations.Nullable;
 final class BmpSession extends RouterConnection {
     private static final int MAX_PEER_COUNT = 16_384;
 
-    private final int asn;
-    private final IntPredicate isListed;
+    final int asn;
+    final BmpSettings settings;
+    final SkippedContent skippedContent = new SkippedContent(kind -> logWarning("skipping " + kind));
+
+    /** By the distinguisher of a VRF whose routes are verified; "" for the global instance. */
+    private final Map<String, InstancePeers> peersByInstance = new HashMap<>();
 
     /** Decoders on other threads read it. */
     private final Map<PeerKey, MonitoredPeer> peers = new ConcurrentHashMap<>();
@@ -33,9 +37,9 @@ final class BmpSession extends RouterConnection {
     /** Whether the Initiation message names FRR. */
     boolean isFrr;
 
-    BmpSession(BmpSettings settings, IntPredicate isListed, ConfiguredRouter router) {
+    BmpSession(BmpSettings settings, ConfiguredRouter router) {
         super(router, BmpFormat.HEADER_LENGTH, BmpFormat.MAX_MESSAGE_LENGTH);
-        this.isListed = isListed;
+        this.settings = settings;
         asn = Asn.fromLong(settings.asn());
     }
 
@@ -60,7 +64,12 @@ final class BmpSession extends RouterConnection {
 
     @Override
     protected MessageBatch createBatch() {
-        return new BmpBatch(this, asn, isListed, peers);
+        return new BmpBatch(this, asn, peers);
+    }
+
+    @Override
+    protected @Nullable String findWarning() {
+        return skippedContent.findWarning();
     }
 
     void handleInitiation(ByteReader information) {
@@ -78,7 +87,14 @@ final class BmpSession extends RouterConnection {
             onRouteLimit("the router reports more than " + MAX_PEER_COUNT + " peers");
             return null;
         }
-        return peers.computeIfAbsent(key, absentKey -> new MonitoredPeer(peerAsn, isLocRib || peerAsn == asn, this));
+        return peers.computeIfAbsent(key, absentKey -> createPeer(key.findInstance(), peerAsn, isLocRib));
+    }
+
+    /** The relationships of the Internet say nothing about the sites of a VPN. */
+    private MonitoredPeer createPeer(@Nullable String instance, int peerAsn, boolean isLocRib) {
+        boolean isSkipped = instance != null && !settings.instances().contains(instance);
+        InstancePeers instancePeers = peersByInstance.computeIfAbsent(instance == null || isSkipped ? "" : instance, key -> new InstancePeers());
+        return new MonitoredPeer(peerAsn, isLocRib, isSkipped ? instance : null, instancePeers, this);
     }
 
     void removePeer(PeerKey key) {

@@ -1,5 +1,8 @@
 package org.hopproof.router.bmp;
 
+import java.util.Arrays;
+import org.hopproof.core.path.Role;
+import org.jspecify.annotations.Nullable;
 import org.hopproof.core.HashSlots;
 import org.hopproof.core.path.Asn;
 import org.hopproof.formats.bgp.Family;
@@ -12,7 +15,7 @@ import org.hopproof.router.session.RouteStore;
  * its import policy, only the former are watched, so that a leak is reported once. Runs on its session's event loop.
  */
 final class MonitoredPeer {
-    /** The flags in the kind of a row. Its detail is the first AS of the path. */
+    /** The flags in the kind of a row. Its detail is a hash of the path and the next hop, or the mismatching first AS. */
     static final int POST_POLICY = 1;
 
     static final int ANNOUNCED = 2;
@@ -26,6 +29,10 @@ final class MonitoredPeer {
     static final int MISSING_PATH_ID = 16;
 
     final int asn;
+    final boolean isLocRib;
+
+    /** The distinguisher of the peer's VRF if its routes are not verified, and otherwise null. */
+    final @Nullable String skippedInstance;
 
     /** Decoders on other threads read it. */
     volatile PeerState state;
@@ -33,11 +40,20 @@ final class MonitoredPeer {
     boolean hasSentRoutes;
 
     private final BmpSession connection;
+    private final boolean isConfiguredRouteServer;
+
+    private final InstancePeers instancePeers;
+
+    /** The key under which {@link #instancePeers} has this peer, once it {@link #hasSentRoutes}. */
+    private int firstAsKey;
 
     /** By {@link Family#ordinal}. */
     private final RouteStore[] routesByFamily = new RouteStore[Family.values().length];
 
     private final UnidentifiedRoutes[] unidentifiedByFamily = new UnidentifiedRoutes[Family.values().length];
+
+    /** By family and route index, the detail of the route's row. */
+    private final int[][] routeHashes = new int[Family.values().length][0];
 
     /** The set of families whose first pre-policy table has ended. */
     private int completeFamilies;
@@ -47,13 +63,18 @@ final class MonitoredPeer {
     /** The set of families that have had a pre-policy route. */
     private int prePolicyFamilies;
 
-    MonitoredPeer(int asn, boolean isInternal, BmpSession connection) {
+    MonitoredPeer(int asn, boolean isLocRib, @Nullable String skippedInstance, InstancePeers instancePeers, BmpSession connection) {
+        this.isLocRib = isLocRib;
+        this.skippedInstance = skippedInstance;
+        this.instancePeers = instancePeers;
         this.asn = asn;
         this.connection = connection;
+        isConfiguredRouteServer = connection.settings.routeServers().contains(Asn.toLong(asn));
         for (Family family : Family.values()) {
             createRoutes(family);
         }
-        state = PeerState.createInitial(this, isInternal);
+        // A router reports its own routes with the peer AS 0.
+        state = PeerState.createInitial(this, isLocRib || asn == 0 || asn == connection.asn);
     }
 
     private void createRoutes(Family family) {
@@ -73,7 +94,12 @@ final class MonitoredPeer {
 
     /** Applies the rows of one message. */
     void applyRows(DecodedRoutes routes, int startRow, int endRow) {
-        hasSentRoutes |= startRow < endRow;
+        if (!hasSentRoutes && startRow < endRow) {
+            hasSentRoutes = true;
+            boolean leadsPaths = !state.encoding().isInternal() && getRole(state) != Role.ROUTE_SERVER;
+            firstAsKey = leadsPaths ? asn : InstancePeers.ANY_FIRST_AS;
+            instancePeers.addPeer(this, firstAsKey);
+        }
         boolean isMismatchCounted = false;
         for (int row = startRow; row < endRow; row++) {
             int kind = routes.getKind(row);
@@ -90,7 +116,10 @@ final class MonitoredPeer {
                 isMismatchCounted = true;
                 connection.countFirstAsMismatch();
                 connection.logWarning("malformed_path: a path from the peer " + Asn.format(asn) + " starts with "
-                        + Asn.format(routes.getDetail(row)) + "; its routes get no verdict");
+                        + Asn.format(routes.getDetail(row)) + "; its routes get no verdict. If the peer is a transparent route server, add it to 'route_servers'");
+            }
+            if ((kind & VERIFIED) != 0) {
+                connection.skippedContent.recordVerifiableRoute();
             }
             if ((kind & MISSING_PATH_ID) == 0) {
                 applyIdentifiedRow(family, routes, row);
@@ -104,7 +133,13 @@ final class MonitoredPeer {
         RouteStore store = routesByFamily[family.ordinal()];
         UnidentifiedRoutes unidentified = unidentifiedByFamily[family.ordinal()];
         if ((routes.getKind(row) & VERIFIED) != 0) {
-            store.watchRoute(store.addRoute(routes, row), routes, row);
+            int index = store.addRoute(routes, row);
+            if (isLocRib && instancePeers.hasReceivedRoute(routes, row)) {
+                store.unwatchRoute(index);
+            } else {
+                store.watchRoute(index, routes, row);
+            }
+            recordRoute(family, index, routes, row);
             return;
         }
         int index = store.findRoute(routes, row);
@@ -126,10 +161,48 @@ final class MonitoredPeer {
         boolean isInFirstTable =
                 (kind & (POST_POLICY | ANNOUNCED)) == ANNOUNCED && !family.isIn(completeFamilies) && !connection.isFrr;
         if ((kind & VERIFIED) != 0) {
-            unidentifiedByFamily[family.ordinal()].announceRoute(routes, row, isInFirstTable);
+            recordRoute(family, unidentifiedByFamily[family.ordinal()].announceRoute(routes, row, isInFirstTable), routes, row);
         } else if (!isInFirstTable) {
             unidentifiedByFamily[family.ordinal()].withdrawPrefix(routes, row);
         }
+    }
+
+    private void recordRoute(Family family, int index, DecodedRoutes routes, int row) {
+        int[] hashes = routeHashes[family.ordinal()];
+        if (index >= hashes.length) {
+            int capacity = routesByFamily[family.ordinal()].getPrefixes().getCapacity();
+            connection.addMemoryUsage((long) Integer.BYTES * (capacity - hashes.length));
+            hashes = Arrays.copyOf(hashes, capacity);
+            routeHashes[family.ordinal()] = hashes;
+        }
+        hashes[index] = routes.getDetail(row);
+        if (!isLocRib) {
+            instancePeers.unwatchSelectedRoute(routes, row);
+        }
+    }
+
+    /** Returns the index of a route with the prefix, the path and the next hop of {@code row}, or {@link PrefixIndex#ABSENT}. */
+    int findEqualRoute(DecodedRoutes routes, int row) {
+        int family = Family.ofIpVersion(routes.getIpVersion(row)).ordinal();
+        int firstIndex = routesByFamily[family].findPrefix(routes, row);
+        int index = firstIndex;
+        while (index != PrefixIndex.ABSENT && routeHashes[family][index] != routes.getDetail(row)) {
+            index = routesByFamily[family].getPrefixes().getNextIndex(index);
+            index = index == firstIndex ? PrefixIndex.ABSENT : index;
+        }
+        return index;
+    }
+
+    void unwatchEqualRoute(DecodedRoutes routes, int row) {
+        int index = findEqualRoute(routes, row);
+        if (index != PrefixIndex.ABSENT) {
+            routesByFamily[Family.ofIpVersion(routes.getIpVersion(row)).ordinal()].unwatchRoute(index);
+        }
+    }
+
+    /** Returns the role that the router states in {@code peerState}, or else the configured one. Thread-safe. */
+    Role getRole(PeerState peerState) {
+        return peerState.role() == Role.UNSPECIFIED && isConfiguredRouteServer ? Role.ROUTE_SERVER : peerState.role();
     }
 
     /** Drops the routes, and outdates the messages that were decoded for this peer. */
@@ -137,6 +210,10 @@ final class MonitoredPeer {
         state = PeerState.createInitial(this, false);
         for (RouteStore routes : routesByFamily) {
             routes.close();
+        }
+        connection.addMemoryUsage(-Integer.BYTES * Arrays.stream(routeHashes).mapToLong(hashes -> hashes.length).sum());
+        if (hasSentRoutes) {
+            instancePeers.removePeer(this, firstAsKey);
         }
     }
 }

@@ -85,7 +85,7 @@ public final class DecodedRoutes {
         // A chain of its own, so that the multiplications of the two overlap.
         long communityHash = SecretHash.addInts(0, route.communities, 0, 3 * route.communityCount);
         lastContentHash = SecretHash.finishHash(SecretHash.addWord(hash, communityHash)) | 1;
-        boolean isFirstAsNeighbor = route.neighborAsn == 0 && route.role != Role.ROUTE_SERVER;
+        boolean isFirstAsNeighbor = route.neighborAsn == 0 && route.role != Role.ROUTE_SERVER && route.pathLength > 0;
         lastContentWord = (long) (isFirstAsNeighbor ? route.path[0] : route.neighborAsn) << 32 | offset;
         return lastContentHash;
     }
@@ -150,7 +150,7 @@ public final class DecodedRoutes {
     }
 
     /** Returns the stated neighbor, or else the first AS of the path; 0 for a route server that is not stated. */
-    int getNeighborAsn(int row) {
+    public int getNeighborAsn(int row) {
         return (int) (rows[ROW_LENGTH * row + CONTENT_OFFSET] >> 32);
     }
 

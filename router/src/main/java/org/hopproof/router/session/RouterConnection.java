@@ -95,6 +95,11 @@ public abstract class RouterConnection {
     /** Reports that a timeout of {@link #setIdleTimeouts} has passed. */
     protected void onIdle(IdleState idleState) {}
 
+    /** Returns what the operator must know of this session, as a clause without its subject, or null. Thread-safe. */
+    protected @Nullable String findWarning() {
+        return null;
+    }
+
     /** Follows each burst of messages or of verdicts. */
     protected void onBurstEnd() {}
 

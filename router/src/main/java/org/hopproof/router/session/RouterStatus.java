@@ -1,5 +1,6 @@
 package org.hopproof.router.session;
 
+import org.jspecify.annotations.Nullable;
 import java.time.Instant;
 import java.util.List;
 import java.util.Locale;
@@ -14,6 +15,7 @@ import org.hopproof.core.path.Role;
  * @param lostSessionCount the established sessions that have ended since the listener started
  * @param firstAsMismatchCount the BMP updates since then that got no verdict, because their first AS is not the peer
  * @param routeCount the watched routes
+ * @param warning a clause without its subject, if the session is of no use as it is
  * @param neighbors the neighbors from which the router holds a route, ordered by ASN
  */
 public record RouterStatus(
@@ -25,6 +27,7 @@ public record RouterStatus(
         long lostSessionCount,
         long firstAsMismatchCount,
         long routeCount,
+        @Nullable String warning,
         List<Neighbor> neighbors) {
     /** Returns the name under which the router's routes are reported. */
     public String describeSession() {

@@ -1,5 +1,7 @@
 package org.hopproof.router.bgp;
 
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.hopproof.formats.bgp.TestMessages.*;
 
@@ -253,5 +255,19 @@ class AlternativesTest extends BgpSessionTestBase {
                 .containsExactly("+2");
         assertThat(listCopies(encodePath(7) + drained, encodePath(8) + drained + REFLECTION))
                 .containsExactly("+1");
+    }
+
+    /** OpenBGPD adds the attribute to its eBGP routes toward a reflector's client. */
+    @ParameterizedTest
+    @ValueSource(ints = {0x0A000001, 0xF0000001})
+    void aCopyNeverHasTheRoutersOwnOriginatorId(int routerId) {
+        String originator = encodeAttribute(0x80, 9, encodeInts(routerId));
+        String reflection = originator + encodeAttribute(0x80, 10, encodeInts(routerId));
+        TestRouter router = establish(open -> open.routerId = routerId);
+        router.receiveMessages();
+
+        assertThat(exchange(router, encodeRoute(5, encodePath(64501, 64500) + reflection) + LEAK)).containsExactly(ALTERNATIVE, REJECTION);
+
+        assertThat(router.receivedHex).doesNotContain(originator.replace(" ", ""));
     }
 }

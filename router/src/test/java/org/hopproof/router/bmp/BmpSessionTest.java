@@ -50,9 +50,9 @@ class BmpSessionTest {
     private final EmbeddedChannel channel = new EmbeddedChannel(createSession().getChannelHandler());
 
     private BmpSession createSession() {
-        BmpSettings settings = new BmpSettings(ASN, null, List.of("127.0.0.1"), null);
+        BmpSettings settings = new BmpSettings(ASN, null, List.of("127.0.0.1"), null, List.of(64598L), List.of("64510:1", "192.0.2.1:1", "4226809946:12"));
         router = verifier.createRouter(settings, memory);
-        return new BmpSession(settings, asn -> asn == CUSTOMER, router);
+        return new BmpSession(settings, router);
     }
 
     /** The peer's address is derived from its ASN. */
@@ -125,7 +125,7 @@ class BmpSessionTest {
     }
 
     @Test
-    void verifiesRoutesOfATransparentRouteServerWithAndWithoutItsRole() {
+    void verifiesRoutesOfATransparentRouteServerThatIsConfiguredOrHasThatRole() {
         sendUpdate(0, 64598, ROUTE);
         assertThat(getLastAnnouncement().role).isEqualTo(Role.ROUTE_SERVER);
         send(encodePeerUp(64599, Role.ROUTE_SERVER_CLIENT, Role.ROUTE_SERVER, 0));
@@ -200,7 +200,7 @@ class BmpSessionTest {
     }
 
     @Test
-    void namesAListedPeerThatDoesNotLeadThePathAsTheNeighbor() {
+    void namesAPeerThatDoesNotLeadThePathAsTheNeighbor() {
         sendUpdate(0, CUSTOMER, ROUTE);
         assertThat(new NormalizedPath().loadUpdate(getLastAnnouncement())).contains("the neighbor is AS64502");
         assertThat(router.getStatus().firstAsMismatchCount()).isEqualTo(1);
@@ -357,6 +357,7 @@ class BmpSessionTest {
     }
 
     /** The capture also holds labeled and VPN routes, two internal routes, statistics and three peer-down messages. */
+    /** They are those of the Loc-RIB of the VRF 4226809946:12. */
     @Test
     void readsTheUnicastRoutesOfACiscoRouter() throws IOException {
         Path file = Path.of(System.getProperty("hopproof.shared"), "samples", "cisco-bmp-peer-down.pcap");
@@ -580,5 +581,79 @@ class BmpSessionTest {
         sendUpdate(0, 65001, ROUTE);
         assertThat(getLastAnnouncement().role).isEqualTo(Role.UNSPECIFIED);
         assertThat(getLastAnnouncement().neighborAsn).isZero();
+    }
+
+    private void sendInstanceMessage(int peerType, long distinguisher, int peerAsn, int routerId, String update) {
+        send(new StringBuilder(encodePeerMessage(0, 0, peerAsn, update))
+                .replace(12, 32, "%02x00%016x".formatted(peerType, distinguisher))
+                .replace(72, 80, encodeInts(routerId))
+                .toString());
+    }
+
+    @Test
+    void anEmptyPathFromAnExternalPeerIsMalformed() {
+        for (int peerAsn : new int[] {0, ASN, CUSTOMER, 64598}) {
+            sendUpdate(0, peerAsn, encodeUpdate("", encodePath(), PREFIX));
+        }
+        assertThat(verifier.announcements)
+                .map(route -> route.neighborAsn + " " + new NormalizedPath().loadUpdate(route))
+                .containsExactly("64502 as_path is empty", "64598 as_path is empty");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3})
+    void verifiesOnlyTheVrfsThatAreConfigured(int peerType) {
+        sendInstanceMessage(peerType, (long) ASN << 32 | 7, 64501, 1, ROUTE);
+        assertThat(verifier.announcements).isEmpty();
+        assertThat(router.getStatus().warning()).contains("the VRF 64510:7");
+
+        sendInstanceMessage(peerType, (long) ASN << 32 | 1, 64501, 1, ROUTE);
+        sendInstanceMessage(peerType, 0x0001_C000_0201_0001L, 64501, 1, ROUTE);
+        assertThat(verifier.getWatchedRoutes()).hasSize(2);
+    }
+
+    @Test
+    void keepsLocRibsApartThatDifferOnlyInTheirBgpIdentifier() {
+        sendInstanceMessage(3, 0, ASN, 21, ROUTE);
+        sendInstanceMessage(3, 0, ASN, 22, encodeUpdate("", encodePath(7), PREFIX));
+        assertThat(verifier.getWatchedRoutes()).containsExactly("192.0.2.0/24 64501 64500", "192.0.2.0/24 7");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {64501, 64598, ASN})
+    void watchesARouteOnceThatBothItsPeerAndTheLocRibReport(int peerAsn) {
+        String otherRoute = encodeUpdate("", encodePath(64501, 64500), OTHER_PREFIX);
+        sendUpdate(0, peerAsn, ROUTE);
+        sendLocRibMessage(0, ROUTE);
+        sendLocRibMessage(0, otherRoute);
+        sendUpdate(0, peerAsn, otherRoute);
+        assertThat(verifier.getWatchedRoutes()).containsExactly("192.0.2.0/24 64501 64500", "203.0.113.0/24 64501 64500");
+
+        // The router selects the same path from a session that it does not report.
+        sendLocRibMessage(0, encodeUpdate("", encodePath(64501, 64500).replace(NEXT_HOP, encodeAttribute(0x40, 3, "0a000009")), PREFIX));
+        send(encodePeerMessage(2, 0, peerAsn, "04"));
+        assertThat(verifier.getWatchedRoutes()).containsExactly("192.0.2.0/24 64501 64500");
+    }
+
+    @Test
+    void warnsUntilTheSessionCarriesARouteThatCanBeVerified() {
+        assertThat(router.getStatus().warning()).contains("no route that can be verified");
+        send(encodePeerMessage(6, 0, 64501, "0000%04x".formatted(decodeHex(ROUTE).length) + ROUTE));
+        sendUpdate(0x10, 64501, ROUTE);
+        sendUpdate(0, 64501, encodeUpdate("", encodePath(64501) + encodeAttribute(0x80, 14, "0001 80 00 00 00"), ""));
+        sendUpdate(0, ASN, encodeUpdate("", encodePath(), PREFIX));
+        assertThat(router.getStatus().warning()).contains("Route Mirroring", "Adj-RIB-Out", "other families");
+
+        sendUpdate(0, 64501, ROUTE);
+
+        assertThat(router.getStatus().warning()).isNull();
+    }
+
+    @Test
+    void takesNoRoleFromAnOpenWithDifferentOnes() {
+        String sent = encodeMessage(1, "04 fbfe 005a 0a000001 08 02 06 090103 090100");
+        send(encodePeerMessage(3, 0, 64501, "00".repeat(20) + sent + encodeOpen(createOpen(64501, 0, 0))));
+        sendUpdate(0, 64501, ROUTE);
+        assertThat(getLastAnnouncement().role).isEqualTo(Role.UNSPECIFIED);
     }
 }

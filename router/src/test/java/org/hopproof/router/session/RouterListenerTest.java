@@ -25,7 +25,6 @@ class RouterListenerTest {
         try (Transport transport = new Transport("test", 1, Transport.Interceptor.NONE);
                 RouterListener listener = BmpListener.start(
                         settings,
-                        asn -> false,
                         RouterContext.create(
                                 new ManualVerifier(), transport, RouterMemory.createForHeap(), NOPLogger.NOP_LOGGER));
                 Socket socket = new Socket()) {

@@ -1,0 +1,49 @@
+package org.hopproof.router.bmp;
+
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.ArrayList;
+import java.util.List;
+import org.hopproof.router.session.DecodedRoutes;
+
+/**
+ * The peers of one routing instance that have sent routes. A Loc-RIB repeats their routes, so one of its routes is watched
+ * only if no peer has it with the same path and next hop. A leak is then reported once, and with its session's role. Runs
+ * on its session's event loop.
+ */
+final class InstancePeers {
+    /** The key of route servers and internal peers, whose routes can have any first AS. */
+    static final int ANY_FIRST_AS = 0;
+
+    private final List<MonitoredPeer> locRibs = new ArrayList<>(0);
+    private final Int2ObjectOpenHashMap<List<MonitoredPeer>> peersByFirstAs = new Int2ObjectOpenHashMap<>();
+
+    void addPeer(MonitoredPeer peer, int firstAs) {
+        (peer.isLocRib ? locRibs : peersByFirstAs.computeIfAbsent(firstAs, key -> new ArrayList<>(1))).add(peer);
+    }
+
+    void removePeer(MonitoredPeer peer, int firstAs) {
+        (peer.isLocRib ? locRibs : peersByFirstAs.get(firstAs)).remove(peer);
+        peersByFirstAs.remove(firstAs, List.of());
+    }
+
+    /** Returns whether a peer has the route that a Loc-RIB announces in {@code row}. */
+    boolean hasReceivedRoute(DecodedRoutes routes, int row) {
+        return hasRoute(routes.getNeighborAsn(row), routes, row) || hasRoute(ANY_FIRST_AS, routes, row);
+    }
+
+    private boolean hasRoute(int firstAs, DecodedRoutes routes, int row) {
+        for (MonitoredPeer peer : peersByFirstAs.getOrDefault(firstAs, List.of())) {
+            if (peer.findEqualRoute(routes, row) >= 0) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Follows a peer's announcement in {@code row}, which a Loc-RIB may have reported first. */
+    void unwatchSelectedRoute(DecodedRoutes routes, int row) {
+        for (int position = 0; position < locRibs.size(); position++) {
+            locRibs.get(position).unwatchEqualRoute(routes, row);
+        }
+    }
+}
