@@ -122,7 +122,8 @@ public final class EnforcementCommand {
 
     @Command(
             name = "limit",
-            description = "Sets how many prefixes from one neighbor a router may lose. Past it, the incident that exceeds it keeps them.")
+            description =
+                    "Sets how many prefixes from one neighbor a router may lose. Past it, the incident that exceeds it keeps them.")
     void setLimit(@Mixin RequestOptions options, @Mixin LimitOptions limit) throws IOException {
         if (limit.prefixCount == null) {
             sendChange(options, HttpMethod.DELETE, "limit", null);
@@ -195,7 +196,8 @@ public final class EnforcementCommand {
             return;
         }
         output.println("AS" + report.path("asn") + ": " + formatLabel(report.path("mode")) + "; at most "
-                + report.path("max_unrouted_prefixes") + " prefixes from each neighbor of a router are left without a route");
+                + report.path("max_unrouted_prefixes")
+                + " prefixes from each neighbor of a router are left without a route");
         report.path("router_modes")
                 .forEachEntry((address, mode) -> output.println("mode of " + address + ": " + formatLabel(mode)));
         report.path("routers").forEach(router -> output.println(formatRouter(router)));

@@ -80,7 +80,8 @@ public final class RouteDecoder {
         return hopCount;
     }
 
-    private void appendHops(ByteReader path, boolean hasFourByteAsns, int maxHopCount, boolean isAs4Path, Update route) {
+    private void appendHops(
+            ByteReader path, boolean hasFourByteAsns, int maxHopCount, boolean isAs4Path, Update route) {
         int remainingHopCount = maxHopCount;
         while (path.hasRemaining()) {
             int segmentType = path.readUnsignedByte();

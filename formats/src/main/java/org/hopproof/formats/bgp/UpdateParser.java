@@ -186,9 +186,7 @@ public final class UpdateParser {
 
     /** Returns {@code target}, set to cover the next hop of the current announcement. */
     public ByteReader getNextHop(ByteReader target) {
-        return isMultiprotocol
-                ? getMultiprotocolNextHop(target)
-                : attributes.getValue(AttributeType.NEXT_HOP, target);
+        return isMultiprotocol ? getMultiprotocolNextHop(target) : attributes.getValue(AttributeType.NEXT_HOP, target);
     }
 
     /** Returns {@code target}, set to cover the next hop in MP_REACH_NLRI. It is undefined without a {@link Family}'s. */

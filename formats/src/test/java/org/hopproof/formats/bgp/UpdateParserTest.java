@@ -82,7 +82,8 @@ class UpdateParserTest {
     @Test
     void dropsConfederationSegmentsAndMarksSets() {
         String segments = encodeSegment(3, 65001) + encodeSegment(2, 7);
-        assertThat(parsePath(encodeAttribute(0x40, 2, encodeSegment(4, 65002) + segments), AS4)).isEqualTo("7 AS_SET");
+        assertThat(parsePath(encodeAttribute(0x40, 2, encodeSegment(4, 65002) + segments), AS4))
+                .isEqualTo("7 AS_SET");
         assertThat(parsePath(encodeAttribute(0x40, 2, segments), AS4)).isEqualTo("7");
         assertThat(parser.hasConfederationSegment()).isTrue();
         assertThat(parsePath(encodeAttribute(0x40, 2, encodeSegment(2, 7) + encodeSegment(1, 8, 9)), AS4))

@@ -127,7 +127,10 @@ final class Metrics {
     private void addRouterMetrics(RouterSummary routers) {
         Map<String, Integer> states = Map.of("established", routers.establishedCount(), "down", routers.downCount());
         series.addGauge("router_sessions", "Configured BGP and BMP routers, by state.", "state", states);
-        series.addGauge("unverified_router_sessions", "BMP sessions that have carried no route that can be verified.", routers.unverifiedCount());
+        series.addGauge(
+                "unverified_router_sessions",
+                "BMP sessions that have carried no route that can be verified.",
+                routers.unverifiedCount());
         series.addCounter("router_sessions_lost", "Established sessions that ended.", routers.lostSessionCount());
         series.addCounter(
                 "first_as_mismatches",

@@ -42,7 +42,9 @@ public record RouterSummary(
         return new RouterSummary(
                 establishedCount,
                 routers.size() - establishedCount,
-                (int) routers.stream().filter(router -> router.warning() != null).count(),
+                (int) routers.stream()
+                        .filter(router -> router.warning() != null)
+                        .count(),
                 routers.stream().mapToLong(RouterStatus::lostSessionCount).sum(),
                 routers.stream().mapToLong(RouterStatus::firstAsMismatchCount).sum(),
                 unlistedCount);

@@ -99,8 +99,10 @@ record StatusEndpoints(
                 .forEach(router -> warnings.add("the " + router.describeSession() + " " + router.warning()));
         routers.stream()
                 .filter(router -> router.firstAsMismatchCount() > 0)
-                .forEach(router -> warnings.add(router.firstAsMismatchCount() + " updates from the router at "
-                        + router.address() + " got no verdict, because their first AS is not the peer; the log names it. Add a transparent route server to 'route_servers'"));
+                .forEach(
+                        router -> warnings.add(
+                                router.firstAsMismatchCount() + " updates from the router at " + router.address()
+                                        + " got no verdict, because their first AS is not the peer; the log names it. Add a transparent route server to 'route_servers'"));
         EnforcementEndpoints enforcement = new EnforcementEndpoints(host, services.enforcement(), services.leaks());
         int ownAsn = request.getNode().getAsn();
         warnings.addAll(new EnforcementHealth(enforcement.getRouterStatuses(ownAsn))

@@ -1,6 +1,6 @@
 package org.hopproof.cli.routers;
 
-import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * A route that a neighbor sends to one router.
@@ -28,7 +28,9 @@ record Announcement(int routerIndex, Neighbor neighbor, String prefix, String pa
 
     String formatStaticRoute() {
         StringBuilder prepends = new StringBuilder();
-        List.of(path.split(" ")).forEach(asn -> prepends.insert(0, "bgp_path.prepend(" + asn + "); "));
+        Stream.of(path.split(" "))
+                .filter(asn -> !asn.isEmpty())
+                .forEach(asn -> prepends.insert(0, "bgp_path.prepend(" + asn + "); "));
         return "route %s blackhole { bgp_path = +empty+; bgp_origin = ORIGIN_IGP; %s%s };\n"
                 .formatted(prefix, prepends, statements);
     }

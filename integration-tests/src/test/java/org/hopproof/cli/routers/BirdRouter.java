@@ -120,13 +120,14 @@ final class BirdRouter extends BorderRouter {
                                 hasAlias ? "hopproof_set_alias(" + neighbor.hostNumber + ");" : "",
                                 neighbor.isCustomer());
         config.append(
-                "protocol bgp from external_neighbor { local as %d; neighbor %s as %d; ipv4 { %s %s }; ipv6 { %5$s }; }\n"
+                "protocol bgp from external_neighbor { local as %d; neighbor %s as %d; ipv4 { %s %s }; ipv6 { %5$s }; local role %6$s; }\n"
                         .formatted(
                                 neighbor.getRouterAsn(),
                                 address,
                                 neighbor.asn,
                                 neighbor.isLinkLocal() ? "extended next hop;" : "",
-                                filters));
+                                filters,
+                                neighbor.getRouterRole()));
         if (hasAlias) {
             config.append("protocol static { ipv6 { table hopproof_igp6; }; route fd00:7908::%x/128 via %s; }\n"
                     .formatted(neighbor.hostNumber, address));
@@ -163,6 +164,11 @@ final class BirdRouter extends BorderRouter {
     @Override
     String getNodeRouteQuery(boolean isStandby) {
         return CLIENT + "show route protocol hopproof" + (isStandby ? "_standby" : "");
+    }
+
+    @Override
+    String getHeldRouteQuery() {
+        return CLIENT + "'show route where (64510, 7908, 7) ~ bgp_large_community'";
     }
 
     @Override

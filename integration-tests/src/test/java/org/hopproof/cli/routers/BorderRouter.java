@@ -69,6 +69,9 @@ abstract class BorderRouter {
                 .toList();
     }
 
+    /** Returns the script that lists the prefixes with a held rejection. */
+    abstract String getHeldRouteQuery();
+
     final String readConfiguration(String name) throws IOException {
         return spec.readConfiguration(name).replace("198.51.100.", "198.51.10" + index + ".");
     }

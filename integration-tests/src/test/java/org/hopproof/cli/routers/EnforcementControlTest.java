@@ -131,6 +131,16 @@ class EnforcementControlTest extends BorderNetworkTestBase {
         waitForListing(first, "over-limit");
         waitForWarning("over the limit", true);
 
+        List<String> covers = List.of("10.0.0.0/8", "2001:db8::/32");
+        announce(covers, 0, Neighbor.PROVIDER, "64503 64500");
+        expectNoRoute(first);
+        expectNoRoute(second);
+        checkRoutes();
+        announcements.removeIf(route -> covers.contains(route.prefix()));
+        expectRoute(first, CUSTOMER, LEAK);
+        expectRoute(second, CUSTOMER, LEAK);
+        checkRoutes();
+
         lab.readJson("enforcement limit");
         expectNoRoute(first);
         expectNoRoute(second);

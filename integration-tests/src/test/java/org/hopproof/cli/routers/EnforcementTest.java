@@ -78,6 +78,33 @@ class EnforcementTest extends BorderNetworkTestBase {
     }
 
     @Test
+    void aRouteThatViolatesOnlyToCustomerIsNotUsed() throws IOException {
+        List<String> violations = createPrefixes();
+        List<String> prefixes = createPrefixes();
+        announce(violations, 0, CUSTOMER, "64502 64520", "bgp_otc = 64520;");
+        announce(violations, 0, PEER, "64501 64520", "bgp_otc = 64520;");
+        announce(violations, 0, PROVIDER, "64503 64520", "bgp_otc = 64520;");
+        announce(prefixes, 0, PEER, "64501 64520", "bgp_otc = 64501;");
+        expectRoute(violations, PROVIDER, "64503 64520");
+        violations.forEach(prefix -> expected.remove(prefix + " to " + PROVIDER.getLinkName(0)));
+        expectRoute(prefixes, PEER, "64501 64520");
+        checkRoutes();
+    }
+
+    @Test
+    void anEmptyPathFromARouteServerIsNotUsed() throws IOException {
+        List<String> prefixes = createPrefixes();
+        List<String> markers = createPrefixes();
+        announce(prefixes, 0, Neighbor.ROUTE_SERVER, "");
+        announce(prefixes, 0, PROVIDER, "64503 64520");
+        announce(markers, 0, Neighbor.ROUTE_SERVER, "64501 64520");
+        expectRoute(prefixes, PROVIDER, "64503 64520");
+        prefixes.forEach(prefix -> expected.remove(prefix + " to " + PROVIDER.getLinkName(0)));
+        expectRoute(markers, Neighbor.ROUTE_SERVER, "64501 64520");
+        checkRoutes();
+    }
+
+    @Test
     void installsNoRouteInsideTheNodesSubnet() throws IOException {
         String nodePrefix = "192.0.2.0/30";
         announce(List.of(nodePrefix), 0, PEER, "64501 64500");

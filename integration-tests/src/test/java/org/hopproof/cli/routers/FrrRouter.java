@@ -154,6 +154,7 @@ final class FrrRouter extends BorderRouter {
         }
         if (neighbor != Neighbor.ROUTE_SERVER) {
             appendImportMap(config, neighbor);
+            options.add("local-role " + neighbor.getRouterRole());
         }
         config.append("router bgp 64510\n");
         options.forEach(option -> config.append(" neighbor " + peerName + " " + option + "\n"));
@@ -273,6 +274,12 @@ final class FrrRouter extends BorderRouter {
         String address = getNodeAddress(isStandby);
         return formatShellScript(
                 "show bgp ipv4 neighbors " + address + " routes", "show bgp ipv6 neighbors " + address + " routes");
+    }
+
+    @Override
+    String getHeldRouteQuery() {
+        return formatShellScript(
+                "show bgp ipv4 large-community 64510:7908:7", "show bgp ipv6 large-community 64510:7908:7");
     }
 
     @Override

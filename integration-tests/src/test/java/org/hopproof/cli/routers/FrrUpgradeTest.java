@@ -46,6 +46,14 @@ class FrrUpgradeTest extends BorderNetworkTestBase {
 
     @Test
     void loadingOverThePreviousConfigurationKeepsRoutesAndEqualsAFreshLoad() throws IOException {
+        // A new role resets its session, so the manual has that as a step of its own.
+        for (BorderNetwork network : networks) {
+            for (BorderRouter router : network.routers) {
+                String roles = getReferenceRouter(network, router).namespace.runScript("grep ' local-role ' frr.conf");
+                router.namespace.writeFile("roles.conf", "router bgp 64510\n" + roles + "exit\n");
+                router.namespace.runScript(router.kind.formatCommand("vtysh -f roles.conf"));
+            }
+        }
         List<String> prefixes = createPrefixes();
         List<String> forgedPrefixes = createPrefixes();
         announce(prefixes, 0, PEER, "64501 64500");

@@ -43,6 +43,11 @@ enum Neighbor {
         return role.equals("CUSTOMER");
     }
 
+    /** Returns the router's RFC 9234 role toward a peer or a customer. */
+    String getRouterRole() {
+        return isCustomer() ? "provider" : "peer";
+    }
+
     /** Returns the ASN that the router has in this neighbor's session. */
     int getRouterAsn() {
         return this == LOCAL_AS_CUSTOMER ? 64511 : 64510;

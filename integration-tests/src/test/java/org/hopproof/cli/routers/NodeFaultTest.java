@@ -10,6 +10,8 @@ import static org.hopproof.cli.routers.Neighbor.PROVIDER;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import org.hopproof.leaks.aspa.AspaSettings;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.MethodOrderer;
@@ -133,6 +135,7 @@ class NodeFaultTest extends BorderNetworkTestBase {
         }
         waitForExpectedState();
         checkLeakThatOnlyTheStandbyProves();
+        checkHoldsInALogOutage(standbyName);
 
         lab.runHopproof("lab kill " + hostName);
         for (BorderNetwork network : networks) {
@@ -150,6 +153,36 @@ class NodeFaultTest extends BorderNetworkTestBase {
         lab.runHopproof("lab kill " + standbyName);
         expected.clear();
         expectRoute(laterPrefixes, CUSTOMER, LEAK);
+        waitForExpectedState();
+    }
+
+    /** The first host has no proof of this leak, so its fresh result overrides the standby's hold. */
+    private void checkHoldsInALogOutage(String standbyName) throws IOException {
+        List<String> prefixes = createPrefixes();
+        announce(prefixes, 0, CUSTOMER, "64502 64540");
+        sendAnnouncements();
+        for (BorderNetwork network : networks) {
+            network.waitForNodeRoutes(0, true, prefixes);
+        }
+        lab.isolateFromLog(hostName);
+        lab.isolateFromLog(standbyName);
+        for (BorderNetwork network : networks) {
+            BorderRouter router = network.routers.get(0);
+            for (String prefix : prefixes) {
+                router.namespace.waitForOutput(router.getHeldRouteQuery(), prefix);
+            }
+        }
+        expectNoRoute(prefixes);
+        waitForExpectedState();
+
+        Map<String, String> heldState = new TreeMap<>(expected);
+        lab.healHost(hostName);
+        expected.clear();
+        expectRoute(prefixes, CUSTOMER, "64502 64540");
+        waitForExpectedState();
+
+        lab.healHost(standbyName);
+        expected.putAll(heldState);
         waitForExpectedState();
     }
 

@@ -112,6 +112,14 @@ final class RouterLab implements AutoCloseable {
         }
     }
 
+    void isolateFromLog(String hostName) throws IOException {
+        Lab.open(directory.resolve("lab")).isolateFromLog(hostName);
+    }
+
+    void healHost(String hostName) throws IOException {
+        Lab.open(directory.resolve("lab")).heal(hostName);
+    }
+
     /** Returns the wall time at which a host accepted the network's mode, which precedes its effect on any router. */
     long readModeChangeMillis(String hostName) throws IOException {
         return Json.MAPPER

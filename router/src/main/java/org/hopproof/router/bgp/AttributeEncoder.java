@@ -84,7 +84,8 @@ final class AttributeEncoder {
 
     /** Returns whether {@code route} is an aggregate of routes with the next hop "::", or a neighbor's forgery of one. */
     boolean mayBeOwnAggregate(PathAttributes attributes, Update route) {
-        return hasOwnAggregator(attributes) && RouterCommunities.hasProperty(route, asn, RouterCommunities.NO_NEXT_HOP_PROPERTY);
+        return hasOwnAggregator(attributes)
+                && RouterCommunities.hasProperty(route, asn, RouterCommunities.NO_NEXT_HOP_PROPERTY);
     }
 
     boolean hasOwnAggregator(PathAttributes attributes) {
@@ -181,7 +182,8 @@ final class AttributeEncoder {
      */
     int writeStoredForm(PathAttributes attributes, Update route, ByteWriter target) {
         // A router drops a route with its own id as ORIGINATOR_ID (RFC 4456, section 8).
-        attributes.copyAttributes(target, REPLACED_CODES | (isReflected(attributes) ? 0 : 1L << AttributeType.ORIGINATOR_ID.code));
+        attributes.copyAttributes(
+                target, REPLACED_CODES | (isReflected(attributes) ? 0 : 1L << AttributeType.ORIGINATOR_ID.code));
         attributes.getValue(AttributeType.CLUSTER_LIST, clusterList);
         if (clusterList.hasRemaining()) {
             // The router put its own cluster id first, and would drop a route that has it.

@@ -1,6 +1,5 @@
 package org.hopproof.router.bgp;
 
-import org.hopproof.formats.bgp.PathAttributes;
 import java.util.Objects;
 import org.hopproof.core.HashSlots;
 import org.hopproof.core.path.Role;
@@ -10,6 +9,7 @@ import org.hopproof.formats.bgp.ByteReader;
 import org.hopproof.formats.bgp.ByteWriter;
 import org.hopproof.formats.bgp.Family;
 import org.hopproof.formats.bgp.MessageHeader;
+import org.hopproof.formats.bgp.PathAttributes;
 import org.hopproof.formats.bgp.Rejections;
 import org.hopproof.formats.bgp.UpdateEncoding;
 import org.hopproof.formats.bgp.UpdateParser;
@@ -136,7 +136,8 @@ final class BgpBatch extends MessageBatch {
 
     private void addAnnouncements(Update route, boolean hasImportToken, AttributeEncoder storedFormEncoder) {
         boolean isAggregate = storedFormEncoder.isOwnAggregate(parser.getAttributes(), route);
-        boolean isExternal = !isAggregate && (route.pathLength > 0 || isFromNeighbor(route, hasImportToken, storedFormEncoder));
+        boolean isExternal =
+                !isAggregate && (route.pathLength > 0 || isFromNeighbor(route, hasImportToken, storedFormEncoder));
         boolean mayBeAggregate =
                 isAggregate || (isExternal && storedFormEncoder.mayBeOwnAggregate(parser.getAttributes(), route));
         int kind = isExternal ? EXTERNAL_ROUTE : INTERNAL_ROUTE;

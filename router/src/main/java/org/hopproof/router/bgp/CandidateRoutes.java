@@ -1,6 +1,5 @@
 package org.hopproof.router.bgp;
 
-import org.hopproof.router.enforcement.PrefixKey;
 import io.netty.util.NetUtil;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -11,6 +10,7 @@ import org.hopproof.core.path.Update;
 import org.hopproof.formats.bgp.Family;
 import org.hopproof.router.enforcement.Exemption;
 import org.hopproof.router.enforcement.Mode;
+import org.hopproof.router.enforcement.PrefixKey;
 import org.hopproof.router.enforcement.RouterEnforcement;
 import org.hopproof.router.session.DecodedRoutes;
 import org.hopproof.router.session.PrefixIndex;
@@ -154,7 +154,9 @@ final class CandidateRoutes {
     /** Returns where a rejected route comes from, for the limit. */
     UnroutedPrefixLimit.Source getSource(int index) {
         return new UnroutedPrefixLimit.Source(
-                Exemption.getNeighbor(readVerifiedRoute(index)), details[index], getVerdictCode(index) == RouteVerdict.MALFORMED);
+                Exemption.getNeighbor(readVerifiedRoute(index)),
+                details[index],
+                getVerdictCode(index) == RouteVerdict.MALFORMED);
     }
 
     /** Returns whether a leak or a relayed rejection is only held, because its node has a stale log. */

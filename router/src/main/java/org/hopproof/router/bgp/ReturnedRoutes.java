@@ -1,7 +1,5 @@
 package org.hopproof.router.bgp;
 
-import org.hopproof.core.path.Asn;
-import org.hopproof.router.enforcement.PrefixKey;
 import static org.hopproof.router.session.PrefixIndex.ABSENT;
 
 import io.netty.util.NetUtil;
@@ -12,10 +10,12 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.IntPredicate;
+import org.hopproof.core.path.Asn;
 import org.hopproof.core.path.Update;
 import org.hopproof.formats.bgp.Family;
 import org.hopproof.formats.text.PrefixText;
 import org.hopproof.router.bgp.Alternatives.Alternative;
+import org.hopproof.router.enforcement.PrefixKey;
 import org.hopproof.router.enforcement.RejectedRoute.Action;
 import org.hopproof.router.session.RouteVerdict;
 import org.hopproof.router.session.RouterConnection;
@@ -91,7 +91,11 @@ final class ReturnedRoutes {
         this.routes = routes;
         this.awaitedFamilies = awaitedFamilies;
         this.connection = connection;
-        limit = new UnroutedPrefixLimit(routes.router.getRules().getMaxUnroutedPrefixes(), this::enqueuePrefix, this::logRelease, connection::addMemoryUsage);
+        limit = new UnroutedPrefixLimit(
+                routes.router.getRules().getMaxUnroutedPrefixes(),
+                this::enqueuePrefix,
+                this::logRelease,
+                connection::addMemoryUsage);
         foreignRejections = new ForeignRejections(routes);
         deferredPrefixes = new DeferredPrefixes(connection.getContext().tableLoop(), this::onDeferralTimeout);
     }
@@ -368,7 +372,10 @@ final class ReturnedRoutes {
     private void logRelease(UnroutedPrefixLimit.Source source) {
         connection.logWarning("rejections would leave more than max_unrouted_prefixes = "
                 + routes.router.getRules().getMaxUnroutedPrefixes() + " prefixes from " + Asn.format(source.neighbor())
-                + " without a route; " + (source.leaker() == 0 ? "routes without a single leaker" : "the leaks of " + Asn.format(source.leaker()))
+                + " without a route; "
+                + (source.leaker() == 0
+                        ? "routes without a single leaker"
+                        : "the leaks of " + Asn.format(source.leaker()))
                 + " stay in use for those prefixes");
     }
 
@@ -381,7 +388,8 @@ final class ReturnedRoutes {
     /** Follows a route that has become usable for more specific prefixes, or has ceased to be. */
     void onUsabilityChange(int index, boolean isUsable) {
         routes.prefixes.readPrefix(index, changedPrefix);
-        if (limit.mayHaveLongerPrefix(changedPrefix.ipVersion, changedPrefix.prefixLength) && !routes.hasUsableSibling(index)) {
+        if (limit.mayHaveLongerPrefix(changedPrefix.ipVersion, changedPrefix.prefixLength)
+                && !routes.hasUsableSibling(index)) {
             limit.handleCoverChange(PrefixKey.create(changedPrefix, changedPrefix.prefixLength), isUsable);
         }
     }
@@ -504,8 +512,15 @@ final class ReturnedRoutes {
             limit.putPrefix(key, List.of());
             return false;
         }
-        limit.putPrefix(key, siblings.intStream().filter(routes::isRejected).mapToObj(routes::getSource).distinct().toList());
-        int[] releasedIndices = siblings.intStream().filter(this::isSourceReleased).toArray();
+        limit.putPrefix(
+                key,
+                siblings.intStream()
+                        .filter(routes::isRejected)
+                        .mapToObj(routes::getSource)
+                        .distinct()
+                        .toList());
+        int[] releasedIndices =
+                siblings.intStream().filter(this::isSourceReleased).toArray();
         for (int index : releasedIndices) {
             flags[index] |= RELEASED;
         }
@@ -523,7 +538,9 @@ final class ReturnedRoutes {
     /** Returns whether the loaded prefix, which has kept its routes although all are rejected, now loses them. */
     private boolean startsRejection() {
         return !fibSuppression.isDetected()
-                && siblings.intStream().noneMatch(index -> RouteVerdict.isRejected((byte) returnedStates[index]) || isSourceReleased(index));
+                && siblings.intStream()
+                        .noneMatch(index ->
+                                RouteVerdict.isRejected((byte) returnedStates[index]) || isSourceReleased(index));
     }
 
     private boolean hasAcceptedSibling() {
@@ -557,7 +574,8 @@ final class ReturnedRoutes {
         List<Alternative> alternatives = new ArrayList<>();
         for (int position = 0; position < siblings.size(); position++) {
             int index = siblings.getInt(position);
-            if ((routes.isAccepted(index) || (flags[index] & RELEASED) != 0) && !foreignRejections.rejectsRoute(index)) {
+            if ((routes.isAccepted(index) || (flags[index] & RELEASED) != 0)
+                    && !foreignRejections.rejectsRoute(index)) {
                 Alternative alternative =
                         routes.encoder.createAlternative(index, routes.getAttributes(index), target.nextHops);
                 if (alternative == null) {

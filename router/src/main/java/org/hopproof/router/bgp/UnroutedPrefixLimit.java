@@ -193,7 +193,8 @@ final class UnroutedPrefixLimit {
 
     /** Reports the prefixes that may count differently, now that {@code cover} has gained its first usable route or lost its last. */
     void handleCoverChange(PrefixKey cover, boolean hasRoute) {
-        for (Map.Entry<PrefixKey, List<Source>> entry : sourcesByPrefix.tailMap(cover, false).entrySet()) {
+        for (Map.Entry<PrefixKey, List<Source>> entry :
+                sourcesByPrefix.tailMap(cover, false).entrySet()) {
             if (!cover.contains(entry.getKey())) {
                 return;
             }

@@ -1,10 +1,10 @@
 package org.hopproof.router.bmp;
 
-import org.hopproof.core.path.Asn;
 import java.util.Map;
-import org.hopproof.core.crypto.SecretHash;
 import org.hopproof.core.HashSlots;
+import org.hopproof.core.crypto.SecretHash;
 import org.hopproof.core.crypto.Sha256;
+import org.hopproof.core.path.Asn;
 import org.hopproof.core.path.Role;
 import org.hopproof.core.path.Update;
 import org.hopproof.formats.bgp.AttributeType;
@@ -130,7 +130,8 @@ final class BmpBatch extends MessageBatch {
         }
         int kind = policyFlag | MonitoredPeer.ANNOUNCED;
         boolean isInternal = state.encoding().isInternal() || parser.hasConfederationSegment();
-        // A neighbor's path that is empty or only the network's own ASN is malformed, and an internal one is the network's own route.
+        // A neighbor's path that is empty or only the network's own ASN is malformed, and an internal one is the
+        // network's own route.
         removeOwnPrepends(route, state, isInternal ? 0 : 1);
         if (parser.getAttributeError() == null && (route.pathLength > 0 || !isInternal)) {
             kind |= MonitoredPeer.VERIFIED;
@@ -174,7 +175,10 @@ final class BmpBatch extends MessageBatch {
         int neighborAsn = state.peer().asn;
         route.role = state.peer().getRole(state);
         route.neighborAsn = neighborAsn == RouteDecoder.AS_TRANS ? 0 : neighborAsn;
-        return route.neighborAsn == 0 || route.pathLength == 0 || route.path[0] == neighborAsn || route.role == Role.ROUTE_SERVER;
+        return route.neighborAsn == 0
+                || route.pathLength == 0
+                || route.path[0] == neighborAsn
+                || route.role == Role.ROUTE_SERVER;
     }
 
     /** Hashes the path and the global next hop of the current announcement. */

@@ -11,13 +11,8 @@ import org.hopproof.router.session.RouterListener;
 public final class BmpListener {
     private BmpListener() {}
 
-    public static RouterListener start(BmpSettings settings, RouterContext context)
-            throws IOException {
+    public static RouterListener start(BmpSettings settings, RouterContext context) throws IOException {
         return RouterListener.start(
-                "BMP",
-                settings,
-                BmpSettings.DEFAULT_LISTEN,
-                context,
-                router -> new BmpSession(settings, router));
+                "BMP", settings, BmpSettings.DEFAULT_LISTEN, context, router -> new BmpSession(settings, router));
     }
 }

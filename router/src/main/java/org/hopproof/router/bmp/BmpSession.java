@@ -3,11 +3,11 @@ package org.hopproof.router.bmp;
 import io.netty.buffer.Unpooled;
 import java.net.SocketAddress;
 import java.nio.charset.StandardCharsets;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.HashMap;
 import org.hopproof.core.path.Asn;
 import org.hopproof.formats.bgp.ByteReader;
 import org.hopproof.formats.bgp.MalformedMessageException;
@@ -93,7 +93,8 @@ final class BmpSession extends RouterConnection {
     /** The relationships of the Internet say nothing about the sites of a VPN. */
     private MonitoredPeer createPeer(@Nullable String instance, int peerAsn, boolean isLocRib) {
         boolean isSkipped = instance != null && !settings.instances().contains(instance);
-        InstancePeers instancePeers = peersByInstance.computeIfAbsent(instance == null || isSkipped ? "" : instance, key -> new InstancePeers());
+        InstancePeers instancePeers = peersByInstance.computeIfAbsent(
+                instance == null || isSkipped ? "" : instance, key -> new InstancePeers());
         return new MonitoredPeer(peerAsn, isLocRib, isSkipped ? instance : null, instancePeers, this);
     }
 

@@ -1,9 +1,9 @@
 package org.hopproof.router.bmp;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
-import org.hopproof.core.BadInputException;
 import java.util.List;
 import java.util.Objects;
+import org.hopproof.core.BadInputException;
 import org.hopproof.core.path.Asn;
 import org.hopproof.net.Address;
 import org.hopproof.router.session.ListenerSettings;
@@ -21,7 +21,8 @@ public record BmpSettings(
         List<String> routers,
         @Nullable Integer maxRoutes,
         @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Long> routeServers,
-        @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> instances) implements ListenerSettings {
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> instances)
+        implements ListenerSettings {
     public static final List<Address> DEFAULT_LISTEN = List.of(new Address("127.0.0.1", 11019));
 
     public BmpSettings {
@@ -34,8 +35,10 @@ public record BmpSettings(
             }
         }
         for (String instance : instances) {
-            if (instance == null || !PeerKey.DISTINGUISHER_SYNTAX.matcher(instance).matches()) {
-                throw new BadInputException("instances: '" + instance + "' is not a distinguisher such as 64510:7 or 192.0.2.1:7");
+            if (instance == null
+                    || !PeerKey.DISTINGUISHER_SYNTAX.matcher(instance).matches()) {
+                throw new BadInputException(
+                        "instances: '" + instance + "' is not a distinguisher such as 64510:7 or 192.0.2.1:7");
             }
         }
     }

@@ -1,14 +1,14 @@
 package org.hopproof.router.bmp;
 
 import java.util.Arrays;
-import org.hopproof.core.path.Role;
-import org.jspecify.annotations.Nullable;
 import org.hopproof.core.HashSlots;
 import org.hopproof.core.path.Asn;
+import org.hopproof.core.path.Role;
 import org.hopproof.formats.bgp.Family;
 import org.hopproof.router.session.DecodedRoutes;
 import org.hopproof.router.session.PrefixIndex;
 import org.hopproof.router.session.RouteStore;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The routes that a monitored router received from one BGP peer. Where the router reports a family both before and after
@@ -63,7 +63,12 @@ final class MonitoredPeer {
     /** The set of families that have had a pre-policy route. */
     private int prePolicyFamilies;
 
-    MonitoredPeer(int asn, boolean isLocRib, @Nullable String skippedInstance, InstancePeers instancePeers, BmpSession connection) {
+    MonitoredPeer(
+            int asn,
+            boolean isLocRib,
+            @Nullable String skippedInstance,
+            InstancePeers instancePeers,
+            BmpSession connection) {
         this.isLocRib = isLocRib;
         this.skippedInstance = skippedInstance;
         this.instancePeers = instancePeers;
@@ -115,8 +120,10 @@ final class MonitoredPeer {
             if ((kind & FIRST_AS_MISMATCH) != 0 && !isMismatchCounted) {
                 isMismatchCounted = true;
                 connection.countFirstAsMismatch();
-                connection.logWarning("malformed_path: a path from the peer " + Asn.format(asn) + " starts with "
-                        + Asn.format(routes.getDetail(row)) + "; its routes get no verdict. If the peer is a transparent route server, add it to 'route_servers'");
+                connection.logWarning(
+                        "malformed_path: a path from the peer " + Asn.format(asn) + " starts with "
+                                + Asn.format(routes.getDetail(row))
+                                + "; its routes get no verdict. If the peer is a transparent route server, add it to 'route_servers'");
             }
             if ((kind & VERIFIED) != 0) {
                 connection.skippedContent.recordVerifiableRoute();
@@ -161,7 +168,11 @@ final class MonitoredPeer {
         boolean isInFirstTable =
                 (kind & (POST_POLICY | ANNOUNCED)) == ANNOUNCED && !family.isIn(completeFamilies) && !connection.isFrr;
         if ((kind & VERIFIED) != 0) {
-            recordRoute(family, unidentifiedByFamily[family.ordinal()].announceRoute(routes, row, isInFirstTable), routes, row);
+            recordRoute(
+                    family,
+                    unidentifiedByFamily[family.ordinal()].announceRoute(routes, row, isInFirstTable),
+                    routes,
+                    row);
         } else if (!isInFirstTable) {
             unidentifiedByFamily[family.ordinal()].withdrawPrefix(routes, row);
         }
@@ -211,7 +222,8 @@ final class MonitoredPeer {
         for (RouteStore routes : routesByFamily) {
             routes.close();
         }
-        connection.addMemoryUsage(-Integer.BYTES * Arrays.stream(routeHashes).mapToLong(hashes -> hashes.length).sum());
+        connection.addMemoryUsage(-Integer.BYTES
+                * Arrays.stream(routeHashes).mapToLong(hashes -> hashes.length).sum());
         if (hasSentRoutes) {
             instancePeers.removePeer(this, firstAsKey);
         }

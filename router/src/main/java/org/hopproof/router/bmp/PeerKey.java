@@ -11,7 +11,8 @@ import org.jspecify.annotations.Nullable;
  */
 record PeerKey(int type, long distinguisher, long addressHigh, long addressLow, int asn, int routerId) {
     /** Matches what {@link #findInstance} returns. */
-    static final Pattern DISTINGUISHER_SYNTAX = Pattern.compile("(0|[1-9]\\d{0,9}|(\\d{1,3}\\.){3}\\d{1,3}):(0|[1-9]\\d{0,9})|0x[0-9a-f]{16}");
+    static final Pattern DISTINGUISHER_SYNTAX =
+            Pattern.compile("(0|[1-9]\\d{0,9}|(\\d{1,3}\\.){3}\\d{1,3}):(0|[1-9]\\d{0,9})|0x[0-9a-f]{16}");
 
     /** The first 10 bits of fe80::/10. */
     private static final long LINK_LOCAL_PREFIX = 0x3FA;
@@ -20,7 +21,12 @@ record PeerKey(int type, long distinguisher, long addressHigh, long addressLow, 
         boolean isAmbiguous = addressHigh >>> (Long.SIZE - 10) == LINK_LOCAL_PREFIX
                 || (addressHigh == 0 && addressLow == 0 && type != BmpFormat.LOC_RIB_PEER);
         return new PeerKey(
-                type, distinguisher, addressHigh, addressLow, isAmbiguous ? asn : 0, isAmbiguous || type == BmpFormat.LOC_RIB_PEER ? routerId : 0);
+                type,
+                distinguisher,
+                addressHigh,
+                addressLow,
+                isAmbiguous ? asn : 0,
+                isAmbiguous || type == BmpFormat.LOC_RIB_PEER ? routerId : 0);
     }
 
     /** Returns the distinguisher of the peer's VRF in the notation of RFC 4364, or null for the global instance. */

@@ -44,7 +44,8 @@ final class SkippedContent {
         if (hasVerifiableRoute) {
             return null;
         }
-        return "has carried no route that can be verified" + (kinds.isEmpty() ? "" : ", only " + String.join("; ", kinds))
+        return "has carried no route that can be verified"
+                + (kinds.isEmpty() ? "" : ", only " + String.join("; ", kinds))
                 + "; configure route monitoring of the IPv4 and IPv6 unicast routes that the router receives";
     }
 }

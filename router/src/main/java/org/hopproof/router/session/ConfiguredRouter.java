@@ -85,7 +85,9 @@ public final class ConfiguredRouter {
                 firstAsMismatchCount,
                 routeCounts.values().stream().mapToLong(Long::longValue).sum(),
                 // An older connection may be one that the router has left half open.
-                connections.isEmpty() ? null : connections.get(connections.size() - 1).findWarning(),
+                connections.isEmpty()
+                        ? null
+                        : connections.get(connections.size() - 1).findWarning(),
                 routeCounts.entrySet().stream()
                         .map(entry -> NeighborCounts.createNeighbor(entry.getKey(), entry.getValue()))
                         .toList());

@@ -1,10 +1,10 @@
 package org.hopproof.router.session;
 
-import org.jspecify.annotations.Nullable;
 import java.time.Instant;
 import java.util.List;
 import java.util.Locale;
 import org.hopproof.core.path.Role;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A snapshot of one configured router of one listener.

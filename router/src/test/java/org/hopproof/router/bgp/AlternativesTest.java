@@ -1,7 +1,5 @@
 package org.hopproof.router.bgp;
 
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.hopproof.formats.bgp.TestMessages.*;
 
@@ -15,6 +13,8 @@ import org.hopproof.formats.bgp.OpenMessage;
 import org.hopproof.router.enforcement.Mode;
 import org.hopproof.router.enforcement.RejectedRoute.Action;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.slf4j.event.Level;
 import org.slf4j.event.SubstituteLoggingEvent;
 import org.slf4j.helpers.SubstituteLogger;
@@ -266,7 +266,8 @@ class AlternativesTest extends BgpSessionTestBase {
         TestRouter router = establish(open -> open.routerId = routerId);
         router.receiveMessages();
 
-        assertThat(exchange(router, encodeRoute(5, encodePath(64501, 64500) + reflection) + LEAK)).containsExactly(ALTERNATIVE, REJECTION);
+        assertThat(exchange(router, encodeRoute(5, encodePath(64501, 64500) + reflection) + LEAK))
+                .containsExactly(ALTERNATIVE, REJECTION);
 
         assertThat(router.receivedHex).doesNotContain(originator.replace(" ", ""));
     }

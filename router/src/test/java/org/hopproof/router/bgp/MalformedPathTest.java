@@ -58,12 +58,16 @@ class MalformedPathTest extends BgpSessionTestBase {
     @Test
     void rejectsAConfederationSetBeforeAnExternalPath() {
         String set = encodeSegment(4, 65002, 65003);
-        assertThat(isRejected(ORIGIN + NEXT_HOP + encodeAttribute(0x40, 2, set + encodeSegment(2, 7)))).isTrue();
-        assertThat(isRejected(ORIGIN + NEXT_HOP + encodeAttribute(0x40, 2, set))).isFalse();
+        assertThat(isRejected(ORIGIN + NEXT_HOP + encodeAttribute(0x40, 2, set + encodeSegment(2, 7))))
+                .isTrue();
+        assertThat(isRejected(ORIGIN + NEXT_HOP + encodeAttribute(0x40, 2, set)))
+                .isFalse();
     }
 
     @Test
     void refusesAnOpenWithDifferentRoles() {
-        assertThat(connect(encodeMessage(1, "04 fbfe 005a 0a000001 08 02 06 090103 090100")).receiveMessages()).endsWith("error 2/11");
+        assertThat(connect(encodeMessage(1, "04 fbfe 005a 0a000001 08 02 06 090103 090100"))
+                        .receiveMessages())
+                .endsWith("error 2/11");
     }
 }

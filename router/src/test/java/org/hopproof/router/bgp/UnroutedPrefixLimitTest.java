@@ -55,7 +55,9 @@ class UnroutedPrefixLimitTest extends BgpSessionTestBase {
         verifier.reportVerdicts(UnroutedPrefixLimitTest::createResult);
         for (String line : router.receiveMessages()) {
             String[] words = line.substring(1).split(" ", 3);
-            returnedCodes.compute(words[0] + " " + words[1], (key, old) -> line.startsWith("-") ? null : line.charAt(line.length() - 2));
+            returnedCodes.compute(
+                    words[0] + " " + words[1],
+                    (key, old) -> line.startsWith("-") ? null : line.charAt(line.length() - 2));
         }
     }
 
@@ -111,7 +113,9 @@ class UnroutedPrefixLimitTest extends BgpSessionTestBase {
 
         assertThat(countRejections(1)).isEqualTo(8);
         assertThat(countRejections(2)).isEqualTo(4);
-        assertThat(state.listRejectedRoutes(0, 99).join()).filteredOn(route -> route.action() == Action.OVER_LIMIT).hasSize(30);
+        assertThat(state.listRejectedRoutes(0, 99).join())
+                .filteredOn(route -> route.action() == Action.OVER_LIMIT)
+                .hasSize(30);
     }
 
     @Test
@@ -150,16 +154,20 @@ class UnroutedPrefixLimitTest extends BgpSessionTestBase {
             String prefix = prefixes.get(random.nextInt(prefixes.size()));
             int neighbor = 1 + random.nextInt(2);
             int choice = random.nextInt(10);
-            send(choice < 3
-                    ? encodeWithdrawal(prefix, neighbor)
-                    : choice < 4 ? encodeAnnouncement(prefix, neighbor, 7) : encodeAnnouncement(prefix, neighbor, 20 + choice % 3, 7));
+            send(
+                    choice < 3
+                            ? encodeWithdrawal(prefix, neighbor)
+                            : choice < 4
+                                    ? encodeAnnouncement(prefix, neighbor, 7)
+                                    : encodeAnnouncement(prefix, neighbor, 20 + choice % 3, 7));
 
             List<RejectedRoute> routes = state.listRejectedRoutes(0, 999).join();
             for (RejectedRoute route : routes) {
                 assertThat(returnedCodes.getOrDefault(route.neighbor() + " " + route.prefix(), '5'))
                         .isEqualTo(route.action() == Action.REJECTED ? '2' : '5');
                 assertThat(route.isUnrouted()).isEqualTo(!hasValidCover(route.prefix()));
-                assertThat(route.action() == Action.REJECTED || route.isUnrouted()).isTrue();
+                assertThat(route.action() == Action.REJECTED || route.isUnrouted())
+                        .isTrue();
             }
             assertThat(routes.stream()
                             .filter(route -> route.isUnrouted() && route.action() == Action.REJECTED)

@@ -50,7 +50,13 @@ class BmpSessionTest {
     private final EmbeddedChannel channel = new EmbeddedChannel(createSession().getChannelHandler());
 
     private BmpSession createSession() {
-        BmpSettings settings = new BmpSettings(ASN, null, List.of("127.0.0.1"), null, List.of(64598L), List.of("64510:1", "192.0.2.1:1", "4226809946:12"));
+        BmpSettings settings = new BmpSettings(
+                ASN,
+                null,
+                List.of("127.0.0.1"),
+                null,
+                List.of(64598L),
+                List.of("64510:1", "192.0.2.1:1", "4226809946:12"));
         router = verifier.createRouter(settings, memory);
         return new BmpSession(settings, router);
     }
@@ -627,10 +633,14 @@ class BmpSessionTest {
         sendLocRibMessage(0, ROUTE);
         sendLocRibMessage(0, otherRoute);
         sendUpdate(0, peerAsn, otherRoute);
-        assertThat(verifier.getWatchedRoutes()).containsExactly("192.0.2.0/24 64501 64500", "203.0.113.0/24 64501 64500");
+        assertThat(verifier.getWatchedRoutes())
+                .containsExactly("192.0.2.0/24 64501 64500", "203.0.113.0/24 64501 64500");
 
         // The router selects the same path from a session that it does not report.
-        sendLocRibMessage(0, encodeUpdate("", encodePath(64501, 64500).replace(NEXT_HOP, encodeAttribute(0x40, 3, "0a000009")), PREFIX));
+        sendLocRibMessage(
+                0,
+                encodeUpdate(
+                        "", encodePath(64501, 64500).replace(NEXT_HOP, encodeAttribute(0x40, 3, "0a000009")), PREFIX));
         send(encodePeerMessage(2, 0, peerAsn, "04"));
         assertThat(verifier.getWatchedRoutes()).containsExactly("192.0.2.0/24 64501 64500");
     }
