@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  * retransmission timer, which restarts whenever its oldest question is answered: a host that is merely behind causes no
  * repeats. When the timer expires, a message bounces or a link closes, the questions concerned go out again on a route
  * that shares no relay with the first. If the host is silent they go to the prover's standby as well, and the first
- * reply wins. A AlternateRouteSearch then also probes the remaining routes. If the replies are only late, a RouteComparison
+ * reply wins. An AlternateRouteSearch then also probes the remaining routes. If the replies are only late, a RouteComparison
  * probes all of them.
  */
 /** The {@link QuestionSender} of one event loop. Confined to it. */
@@ -35,16 +35,12 @@ final class RelayedSender implements QuestionSender {
     /** The most unanswered questions of an event loop to one host. */
     static final int WINDOW_SIZE = 8_192;
 
-    /** The same for all hosts together whose {@link LateReplyDetector} is persistent. It is the least admission window. */
-    static final int LATE_WINDOW_SIZE = 256;
-
-    /** A longer delay exceeds every deadline, and the estimate would only take longer to return from it. */
-    private static final int MAX_ADMISSION_DELAY_MILLIS = 200;
-
-    private static final int MAX_MESSAGE_LENGTH = 128 * Messages.QUESTION_LENGTH;
     private static final Refusal[] REFUSALS = Refusal.values();
 
+    final ReplyDelays delays = new ReplyDelays();
+
     private final EndpointLoop loop;
+    private final QuestionWriter writer;
     private final PeerTable peers;
     private final PendingQuestions pending = new PendingQuestions();
     private final Int2ObjectOpenHashMap<Destination> destinations = new Int2ObjectOpenHashMap<>(4, 0.5f);
@@ -56,23 +52,10 @@ final class RelayedSender implements QuestionSender {
     /** The slot, among the prover's hosts, of the last result of {@link #chooseDestination}. */
     private int chosenSlot;
 
-    private final QueueDelayEstimator queueDelay = new QueueDelayEstimator();
-
-    /** Like {@link #queueDelay}, without the persistently late hosts. */
-    private final QueueDelayEstimator admissionDelay = new QueueDelayEstimator();
-
-    /** The attempts at persistently late hosts at the last timer, and those that have begun since. */
-    private int lateAttemptCount;
-
-    /** The hosts of those attempts. */
-    private int lateHostCount;
-
-    /** Allows one comparison between two timers, since a stall of this loop makes the replies of all hosts late. */
-    private boolean hasStartedComparison;
-
     RelayedSender(EndpointLoop loop, PeerTable peers) {
         this.loop = loop;
         this.peers = peers;
+        writer = new QuestionWriter(loop, pending);
     }
 
     void setListener(AnswerListener newListener) {
@@ -85,7 +68,7 @@ final class RelayedSender implements QuestionSender {
         if (destination == null) {
             return Reason.UNREACHABLE;
         }
-        if (isAtLateLimit(destination)) {
+        if (delays.isAtLateLimit(destination, loop.getPassMillis())) {
             destination = chooseDestinationWithinLimit(directory, proverIndex, 0);
         }
         if (destination == null || destination.attempts.getSize() >= WINDOW_SIZE) {
@@ -95,19 +78,10 @@ final class RelayedSender implements QuestionSender {
         return Reason.NONE;
     }
 
-    /** A host below its equal share may exceed {@link #LATE_WINDOW_SIZE}, until the attempts of the others have ended. */
-    private boolean isAtLateLimit(Destination destination) {
-        if (lateAttemptCount < LATE_WINDOW_SIZE || !destination.lateReplyDetector.isPersistent(loop.getPassMillis())) {
-            return false;
-        }
-        int hostCount = Math.max(1, lateHostCount + (destination.isActive ? 0 : 1));
-        return destination.attempts.getSize() >= LATE_WINDOW_SIZE / hostCount;
-    }
-
     /** Like {@link #chooseDestination}, without the late hosts that are at their limit. */
     private @Nullable Destination chooseDestinationWithinLimit(Directory directory, int proverIndex, int askedSlots) {
         Destination destination = chooseDestination(directory, proverIndex, askedSlots);
-        return destination != null && isAtLateLimit(destination)
+        return destination != null && delays.isAtLateLimit(destination, loop.getPassMillis())
                 ? chooseDestinationWithinLimit(directory, proverIndex, askedSlots | 1 << chosenSlot)
                 : destination;
     }
@@ -120,7 +94,7 @@ final class RelayedSender implements QuestionSender {
 
     @Override
     public int getQueueDelayMillis() {
-        return pending.getIncompleteCount() == 0 ? 0 : admissionDelay.getMillis();
+        return pending.getIncompleteCount() == 0 ? 0 : delays.getAdmissionMillis();
     }
 
     /** Returns the healthiest, then a ready one, then the nearest, of the prover's hosts outside the mask {@code askedSlots}. */
@@ -182,10 +156,7 @@ final class RelayedSender implements QuestionSender {
 
     private void beginAttempt(Destination destination, int handle) {
         pending.beginAttempt(handle, chosenSlot);
-        if (destination.lateReplyDetector.isPersistent(loop.getPassMillis())) {
-            lateAttemptCount++;
-            lateHostCount += destination.isActive ? 0 : 1;
-        }
+        delays.countAttempt(destination, loop.getPassMillis());
         if (destination.attempts.getSize() == 0) {
             destination.restartTimer();
         }
@@ -223,62 +194,10 @@ final class RelayedSender implements QuestionSender {
             if (session == null) {
                 deriveSession(destination);
             } else if (link != null) {
-                sendUnsent(destination, session, link);
-                int probedRelay = destination.pollRelayToProbe(loop.getPassMillis());
-                if (probedRelay >= 0) {
-                    sendContent(destination, session, link, probedRelay, 0);
-                }
-                probeAlternateRoutes(destination, session);
-                if (destination.isAlternateRouteCheckDue(loop.getPassMillis())) {
-                    compareRoutes(destination, true, loop.getPassMillis());
-                }
+ writer.flushDestination(destination, session, link);
             }
         }
         unflushed.clear();
-    }
-
-    /** Sends an empty message on each route that has carried neither the overdue questions nor their repetition. */
-    private void probeAlternateRoutes(Destination destination, Session session) {
-        AlternateRouteSearch search = destination.alternateRouteSearch;
-        if (search == null || !search.probedRoutes.isEmpty()) {
-            return;
-        }
-        for (int position = 0; position < loop.links.getRelayCount(); position++) {
-            RelayLinks.RelayLink link = loop.links.findReadyLink(position);
-            for (int remoteRelay : destination.peer.route.relayIndexes()) {
-                if (link != null
-                        && !search.overdueRoute.hasRelays(link.relayIndex, remoteRelay)
-                        && (link.relayIndex != destination.localRelay || remoteRelay != destination.remoteRelay)) {
-                    Route route = new Route(link.relayIndex, remoteRelay);
-                    search.probedRoutes.add(route);
-                    destination.probes.addProbe(route, loop.getPassMillis());
-                    sendContent(destination, session, link, remoteRelay, 0);
-                }
-            }
-        }
-    }
-
-    /** Follows a late reply, or checks the alternate route. A host that has no further question gets no probes. */
-    private void compareRoutes(Destination destination, boolean isAlternateRouteCheck, int nowMillis) {
-        Session session = destination.peer.findOutbound();
-        if (session == null || hasStartedComparison || destination.attempts.getSize() == 0) {
-            return;
-        }
-        RouteComparison comparison = destination.startComparison(loop.links, isAlternateRouteCheck, nowMillis);
-        if (comparison == null) {
-            return;
-        }
-        hasStartedComparison = true;
-        int targetSlot = destination.targetSlot;
-        for (Route route : comparison.probedRoutes) {
-            RelayLinks.RelayLink link = loop.links.findLinkTo(route.localRelay());
-            if (link != null) {
-                // One event loop of the host answers all probes, so that a busy one delays them equally.
-                destination.targetSlot = targetSlot;
-                destination.probes.addProbe(route, nowMillis);
-                sendContent(destination, session, link, route.remoteRelay(), 0);
-            }
-        }
     }
 
     /** A key agreement takes as long as a hundred questions, and a full table can need thousands at once. */
@@ -301,50 +220,6 @@ final class RelayedSender implements QuestionSender {
                 }
             });
         });
-    }
-
-    private void sendUnsent(Destination destination, Session session, RelayLinks.RelayLink link) {
-        AttemptRing attempts = destination.attempts;
-        byte[] content = loop.buffers.questions;
-        int length = 0;
-        int oldestId = attempts.getOldestId();
-        for (int id = destination.firstUnsentId - oldestId < 0 ? oldestId : destination.firstUnsentId;
-                id != attempts.getNextId();
-                id++) {
-            int handle = attempts.findHandle(id);
-            if (handle != AttemptRing.ABSENT && attempts.getLocalRelay(id) == AttemptRing.UNSENT) {
-                attempts.setRelays(id, destination.localRelay, destination.remoteRelay);
-                INT.set(content, length, id);
-                pending.copyEncoding(handle, content, length + Integer.BYTES);
-                length += Messages.QUESTION_LENGTH;
-                if (length == MAX_MESSAGE_LENGTH) {
-                    sendMessage(destination, session, link, length);
-                    length = 0;
-                }
-            }
-        }
-        destination.firstUnsentId = attempts.getNextId();
-        if (length > 0 || destination.isProbeDue) {
-            sendMessage(destination, session, link, length);
-        }
-    }
-
-    private void sendMessage(Destination destination, Session session, RelayLinks.RelayLink link, int length) {
-        destination.isReplyDue = true;
-        destination.isProbeDue = false;
-        int contentLength = length == 0
-                ? 0
-                : destination.peer.clock.appendExpiry(loop.buffers.questions, length, loop.readExpiryClock());
-        sendContent(destination, session, link, destination.remoteRelay, contentLength);
-    }
-
-    private void sendContent(
-            Destination destination, Session session, RelayLinks.RelayLink link, int remoteRelay, int length) {
-        ByteBuf frame = loop.buffers.codec.sealQuestions(
-                session, destination.peer.keyHint, loop.slot, loop.buffers.questions, length);
-        Frames.setTarget(
-                frame, Frames.QUESTIONS, loop.slot, destination.hostIndex, destination.targetSlot++, remoteRelay);
-        link.sendFrame(loop.eventLoop, destination.hostIndex, frame);
     }
 
     /** Sends an empty message, on another route than the last that failed, unless questions or a probe are under way. */
@@ -414,7 +289,7 @@ final class RelayedSender implements QuestionSender {
             }
         }
         if (delayMillis >= LateReplyDetector.LATE_DELAY_MILLIS) {
-            compareRoutes(destination, false, nowMillis);
+            writer.compareRoutes(destination, false, nowMillis);
         }
         return count;
     }
@@ -462,17 +337,8 @@ final class RelayedSender implements QuestionSender {
         if (elapsedMillis + NEAR_MILLIS < peer.getRelayRoundTrip().getMillis()) {
             peer.getRelayRoundTrip().requestSample();
         }
-        addDelaySample(destination, delayMillis, nowMillis);
+        delays.addDelaySample(destination, delayMillis, nowMillis);
         return delayMillis;
-    }
-
-    void addDelaySample(Destination destination, int delayMillis, int nowMillis) {
-        queueDelay.addSample(destination.hostIndex, delayMillis, nowMillis);
-        destination.lateReplyDetector.addSample(delayMillis, nowMillis);
-        if (!destination.lateReplyDetector.isPersistent(nowMillis)) {
-            admissionDelay.addSample(
-                    destination.hostIndex, Math.min(delayMillis, MAX_ADMISSION_DELAY_MILLIS), nowMillis);
-        }
     }
 
     /** Ends an attempt. The question fails with it unless another of the prover's hosts can still answer. */
@@ -561,7 +427,7 @@ final class RelayedSender implements QuestionSender {
 
     /** Returns whether questions are still outstanding. */
     boolean checkTimeouts(int elapsedMillis, int nowMillis) {
-        hasStartedComparison = false;
+        writer.allowComparison();
         for (int index = 0; index < active.size(); index++) {
             checkTimeouts(active.get(index), elapsedMillis, nowMillis);
         }
@@ -569,19 +435,7 @@ final class RelayedSender implements QuestionSender {
             destination.isActive = destination.attempts.getSize() > 0;
             return !destination.isActive;
         });
-        if (active.isEmpty()) {
-            queueDelay.halveDelay();
-        }
-        lateAttemptCount = 0;
-        lateHostCount = 0;
-        for (int index = 0; index < active.size(); index++) {
-            boolean isLate = active.get(index).lateReplyDetector.isPersistent(nowMillis);
-            lateAttemptCount += isLate ? active.get(index).attempts.getSize() : 0;
-            lateHostCount += isLate ? 1 : 0;
-        }
-        if (lateHostCount == active.size()) {
-            admissionDelay.halveDelay();
-        }
+        delays.updateCounts(active, nowMillis);
         return !active.isEmpty();
     }
 
@@ -605,10 +459,8 @@ final class RelayedSender implements QuestionSender {
         destination.waitMillis += elapsedMillis;
         destination.silenceMillis += destination.isReplyDue ? elapsedMillis : 0;
         int roundTripMillis = destination.peer.getRoundTripMillis();
-        // The delay of late hosts must not postpone the retries and the failover of the others.
-        QueueDelayEstimator delay = destination.lateReplyDetector.isPersistent(nowMillis) ? queueDelay : admissionDelay;
         int expectedMillis =
-                roundTripMillis + roundTripMillis / 4 + Math.max(loop.links.getBatchingMillis(), 2 * delay.getMillis());
+                roundTripMillis + roundTripMillis / 4 + Math.max(loop.links.getBatchingMillis(), 2 * delays.getExpectedMillis(destination, nowMillis));
         int retryMillis = RETRY_MILLIS + expectedMillis;
         if (destination.silenceMillis > SILENCE_TIMEOUT_MILLIS + 2 * expectedMillis) {
             destination.peer.degradeHealth(Health.DOWN);

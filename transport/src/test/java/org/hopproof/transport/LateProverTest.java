@@ -24,7 +24,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class LateProverTest {
     private static final int QUERIER = 1;
     private static final int DELAY_MILLIS = 200;
-    private static final int OFFERED_COUNT = 2 * RelayedSender.LATE_WINDOW_SIZE;
+    private static final int OFFERED_COUNT = 2 * ReplyDelays.LATE_WINDOW_SIZE;
 
     /** No other prover is asked, as beside sealed answers. */
     @ParameterizedTest
@@ -65,7 +65,7 @@ class LateProverTest {
             querier.eventLoop.submit(executor::shutdown).sync();
             executor.awaitTermination(60, TimeUnit.SECONDS);
             Polling.waitUntil(() ->
-                    querier.sendQuestions(QUERIER, provers[0], new int[2 * RelayedSender.LATE_WINDOW_SIZE]).stream()
+                    querier.sendQuestions(QUERIER, provers[0], new int[2 * ReplyDelays.LATE_WINDOW_SIZE]).stream()
                             .map(CompletableFuture::join)
                             .allMatch(answered(0)::equals));
         } finally {
@@ -106,8 +106,8 @@ class LateProverTest {
                 Destination destination =
                         sender.getDestination(querier.endpoint.peers.findPeer(lateHost.getHostIndex()));
                 querier.endpoint.peers.findPeer(standby.getHostIndex()).recordReply(false);
-                sender.addDelaySample(destination, 220, loop.getPassMillis() - 1_000);
-                sender.addDelaySample(destination, 220, loop.getPassMillis());
+                sender.delays.addDelaySample(destination, 220, loop.getPassMillis() - 1_000);
+                sender.delays.addDelaySample(destination, 220, loop.getPassMillis());
                 sender.sendQuestion(directory, directory.findIndex(2), new Question(), 0);
                 lateAttemptCount.complete(destination.attempts.getSize());
             });
@@ -124,7 +124,7 @@ class LateProverTest {
             lateHosts.forEach(host -> querier.warmUp(host.asn));
 
             assertThat(countAcceptedQuestions(querier, lateHosts))
-                    .containsExactly(RelayedSender.LATE_WINDOW_SIZE, RelayedSender.LATE_WINDOW_SIZE / 2);
+                    .containsExactly(ReplyDelays.LATE_WINDOW_SIZE, ReplyDelays.LATE_WINDOW_SIZE / 2);
         }
     }
 
@@ -143,8 +143,8 @@ class LateProverTest {
                         .map(host -> sender.getDestination(querier.endpoint.peers.findPeer(host.getHostIndex())))
                         .toList();
                 int nowMillis = loop.getPassMillis();
-                sender.addDelaySample(destinations.get(0), 10_000, nowMillis - 1_000);
-                IntStream.range(0, 1_000).forEach(i -> sender.addDelaySample(destinations.get(0), 10_000, nowMillis));
+                sender.delays.addDelaySample(destinations.get(0), 10_000, nowMillis - 1_000);
+                IntStream.range(0, 1_000).forEach(i -> sender.delays.addDelaySample(destinations.get(0), 10_000, nowMillis));
                 hosts.forEach(host -> sender.sendQuestion(directory, directory.findIndex(host.asn), new Question(), 0));
                 sender.checkTimeouts(5_000, nowMillis);
                 retryCounts.complete(destinations.stream()
