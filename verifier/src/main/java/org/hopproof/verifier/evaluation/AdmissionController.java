@@ -56,6 +56,7 @@ final class AdmissionController {
     private double recentMillis;
     private long windowSize = Long.MAX_VALUE;
     private int queueDelayMillis;
+    private int lookupDelayMillis;
     private boolean isTransportSlow;
     private float roundTripMillis;
 
@@ -75,6 +76,11 @@ final class AdmissionController {
 
     void recordRoundTrip(int millis) {
         roundTripMillis += (millis - roundTripMillis) / 64;
+    }
+
+    /** Records what a lookup takes now, which is mostly its wait for the relays' bandwidth. */
+    void recordLookupDelay(int millis) {
+        lookupDelayMillis = millis;
     }
 
     /** Records the transport's queue delay and the total number of questions that have ended. */
@@ -104,7 +110,7 @@ final class AdmissionController {
 
     /** Returns the time after which a question with {@code millis} of round trip is late compared with the others. */
     int getOverdueMillis(int millis) {
-        return millis + 3 * queueDelayMillis / 2;
+        return Math.max(millis + 3 * queueDelayMillis / 2, 3 * lookupDelayMillis / 2);
     }
 
     /** Returns how many live questions may be in flight. */
@@ -114,7 +120,7 @@ final class AdmissionController {
 
     /** Returns the time that a question is expected to take. */
     int getRoundMillis() {
-        return (int) roundTripMillis + queueDelayMillis;
+        return Math.max((int) roundTripMillis + queueDelayMillis, lookupDelayMillis);
     }
 
     /** Returns whether a request that has sent no question is refused. */

@@ -311,6 +311,7 @@ public final class StepScheduler {
         if (log.getNowMillis() != progressMillis) {
             progressMillis = log.getNowMillis();
             lateStepCount = 0;
+            admission.recordLookupDelay(dispatcher.getLookupDelayMillis());
             admission.recordProgress(
                     dispatcher.getQueueDelayMillis(), dispatcher.counters.endedQuestionCount, progressMillis);
         }

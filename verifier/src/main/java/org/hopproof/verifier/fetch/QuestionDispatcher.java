@@ -69,6 +69,10 @@ public final class QuestionDispatcher {
         return sender.getQueueDelayMillis();
     }
 
+    public int getLookupDelayMillis() {
+        return source.getDelayMillis();
+    }
+
     /** Returns how many more lookups the relays can answer soon. */
     public int getFreeLookupCount() {
         return source.getWindowSize() - counters.openLookupCount;
