@@ -1,25 +1,10 @@
 package org.hopproof.transport;
 
 import static org.hopproof.core.crypto.Sha256.INT;
-import static org.hopproof.core.crypto.Sha256.LONG;
-import static org.hopproof.relay.link.Timing.NEAR_MILLIS;
-import static org.hopproof.relay.link.Timing.PROBE_INTERVAL_MILLIS;
-import static org.hopproof.relay.link.Timing.REPLY_TIMEOUT_MILLIS;
-import static org.hopproof.relay.link.Timing.RETRY_MILLIS;
-import static org.hopproof.relay.link.Timing.SILENCE_TIMEOUT_MILLIS;
-import static org.hopproof.relay.link.Timing.TIMER_MILLIS;
 
 import io.netty.buffer.ByteBuf;
-import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.function.IntPredicate;
-import org.hopproof.core.verdict.Reason;
-import org.hopproof.log.directory.Directory;
 import org.hopproof.relay.link.Frames;
 import org.hopproof.transport.AlternateRouteSearch.Route;
-import org.hopproof.transport.Peer.Health;
-import org.jspecify.annotations.Nullable;
 
 /** Writes one event loop's messages to other hosts: its unsent questions, and the probes that compare routes. Confined to it. */
 final class QuestionWriter {
@@ -43,15 +28,15 @@ final class QuestionWriter {
 
     /** Sends what is due to {@code destination}, whose chosen route starts with {@code link}. */
     void flushDestination(Destination destination, Session session, RelayLinks.RelayLink link) {
-                sendUnsent(destination, session, link);
-                int probedRelay = destination.pollRelayToProbe(loop.getPassMillis());
-                if (probedRelay >= 0) {
-                    sendContent(destination, session, link, probedRelay, 0);
-                }
-                probeAlternateRoutes(destination, session);
-                if (destination.isAlternateRouteCheckDue(loop.getPassMillis())) {
-                    compareRoutes(destination, true, loop.getPassMillis());
-                }
+        sendUnsent(destination, session, link);
+        int probedRelay = destination.pollRelayToProbe(loop.getPassMillis());
+        if (probedRelay >= 0) {
+            sendContent(destination, session, link, probedRelay, 0);
+        }
+        probeAlternateRoutes(destination, session);
+        if (destination.isAlternateRouteCheckDue(loop.getPassMillis())) {
+            compareRoutes(destination, true, loop.getPassMillis());
+        }
     }
 
     /** Sends an empty message on each route that has carried neither the overdue questions nor their repetition. */

@@ -194,7 +194,7 @@ final class RelayedSender implements QuestionSender {
             if (session == null) {
                 deriveSession(destination);
             } else if (link != null) {
- writer.flushDestination(destination, session, link);
+                writer.flushDestination(destination, session, link);
             }
         }
         unflushed.clear();
@@ -459,8 +459,9 @@ final class RelayedSender implements QuestionSender {
         destination.waitMillis += elapsedMillis;
         destination.silenceMillis += destination.isReplyDue ? elapsedMillis : 0;
         int roundTripMillis = destination.peer.getRoundTripMillis();
-        int expectedMillis =
-                roundTripMillis + roundTripMillis / 4 + Math.max(loop.links.getBatchingMillis(), 2 * delays.getExpectedMillis(destination, nowMillis));
+        int expectedMillis = roundTripMillis
+                + roundTripMillis / 4
+                + Math.max(loop.links.getBatchingMillis(), 2 * delays.getExpectedMillis(destination, nowMillis));
         int retryMillis = RETRY_MILLIS + expectedMillis;
         if (destination.silenceMillis > SILENCE_TIMEOUT_MILLIS + 2 * expectedMillis) {
             destination.peer.degradeHealth(Health.DOWN);

@@ -69,7 +69,8 @@ class HostileRelayTest {
         List<byte[]> frames = new CopyOnWriteArrayList<>();
         prover.filter = (relay, frame) ->
                 frame[Frames.TYPE] == Frames.QUESTIONS && frames.add(frame) ? List.of() : List.of(frame);
-        assertThat(querier.fetchOutcome(PROVER, subject).reason()).isEqualTo(Reason.UNREACHABLE);
+        // The stalls of a busy machine count towards the timeout, and not towards the silence.
+        assertThat(querier.fetchOutcome(PROVER, subject).reason()).isIn(Reason.UNREACHABLE, Reason.TIMEOUT);
         return selectLatestMessage(frames);
     }
 

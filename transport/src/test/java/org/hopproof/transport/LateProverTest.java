@@ -144,7 +144,8 @@ class LateProverTest {
                         .toList();
                 int nowMillis = loop.getPassMillis();
                 sender.delays.addDelaySample(destinations.get(0), 10_000, nowMillis - 1_000);
-                IntStream.range(0, 1_000).forEach(i -> sender.delays.addDelaySample(destinations.get(0), 10_000, nowMillis));
+                IntStream.range(0, 1_000)
+                        .forEach(i -> sender.delays.addDelaySample(destinations.get(0), 10_000, nowMillis));
                 hosts.forEach(host -> sender.sendQuestion(directory, directory.findIndex(host.asn), new Question(), 0));
                 sender.checkTimeouts(5_000, nowMillis);
                 retryCounts.complete(destinations.stream()
