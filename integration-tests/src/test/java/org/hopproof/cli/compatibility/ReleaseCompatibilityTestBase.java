@@ -198,7 +198,12 @@ abstract class ReleaseCompatibilityTestBase {
                         TIMEOUT,
                         () -> client.readFrame().startsWith("85" + "00000000" + route + "000000"));
             } finally {
-                requestJson(64510, "PUT", "policy", "{\"providers\": [], \"peers\": [], \"customers\": [64502]}");
+                // Dropping a provider in use needs force, as the upgrade steps say.
+                requestJson(
+                        64510,
+                        "PUT",
+                        "policy?force=true",
+                        "{\"providers\": [], \"peers\": [], \"customers\": [64502]}");
                 waitForResponse(64510, "GET", VERIFY_LEAK, "", body -> body.contains("\"route_leak\""));
             }
         }

@@ -178,7 +178,8 @@ final class HubChange {
     /** Lasts for {@code seconds}. On the hub's machine it runs {@code task} and records the peak question rate. */
     private void observeHub(Phase phase, long startNanos, double seconds, Task task) throws IOException {
         if (run.cluster.isLocal(initial.asn())) {
-            try (QuestionRateProbe probe = new QuestionRateProbe(createHubClient())) {
+            try (QuestionRateProbe probe =
+                    new QuestionRateProbe(new ApiClient(run.cluster.getRouterProfile(initial.asn())))) {
                 task.run();
                 BenchRun.sleepUntil(startNanos + (long) (1e9 * seconds));
                 probe.addFigures(phase.sums, phase.maxima);
