@@ -26,6 +26,7 @@ import org.hopproof.core.verdict.Result;
 import org.hopproof.core.verdict.Verdict;
 import org.hopproof.lab.topology.Topology;
 import org.hopproof.lab.workload.Workload;
+import org.hopproof.net.KnownIssue;
 import org.hopproof.prover.budget.BudgetSettings;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -120,6 +121,17 @@ class HistoryCheckerTest {
         addCommit(2_000, 2);
 
         assertThat(findViolations()).containsExactly(Promise.P2);
+    }
+
+    /** A step of 40 days makes the periodic epoch of a sealing network due, which repeats its policy. */
+    @KnownIssue
+    @Test
+    void periodicEpochAfterAClockStepIsNoViolation() throws IOException {
+        history.writeEvent(new Event.Fault(FaultKind.CLOCK_STEP, "host-0", 1_000, 5_000));
+        addResult(6_000, createValid(2));
+        finalEpoch = 2;
+
+        assertThat(findViolations()).isEmpty();
     }
 
     @Test
