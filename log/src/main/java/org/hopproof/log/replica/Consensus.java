@@ -178,12 +178,15 @@ final class Consensus implements Transport, AutoCloseable {
 
     /**
      * Makes this replica refuse every leader below {@code term}, from the Raft thread's next task on. It does nothing if
-     * the term is that of a forced recovery, which this replica must notice and adopt instead.
+     * the term is that of a forced recovery, which this replica must notice and adopt instead. Neither does it raise a
+     * replica that is starting from a current disk: another restart would forget the term, and skip the recovery.
      */
     CompletableFuture<Void> raiseTerm(int term) {
         return CompletableFuture.runAsync(
                 () -> {
-                    if (term <= file.getTerm() || ForcedRecovery.isForcedTerm(file.getTerm(), term)) {
+                    if (term <= file.getTerm()
+                            || (node == null && file.isCurrent())
+                            || ForcedRecovery.isForcedTerm(file.getTerm(), term)) {
                         return;
                     }
                     minTerm = Math.max(minTerm, term);

@@ -323,6 +323,10 @@ final class RecoveryModel {
             if (probes[peer] == 0 && (!self.isInSecondRound || (self.unchangedPeers >> peer & 1) != 0)) {
                 GroupState next = new GroupState(state, "a probe is answered");
                 raiseTerm(next.replicas[peer], self.fenceTerm);
+                if (getCondition(next.replicas[peer]) == Condition.CURRENT
+                        && next.replicas[peer].term < self.fenceTerm) {
+                    continue;
+                }
                 next.replicas[index].probes[peer] = encodeProbe(next.replicas[peer]);
                 next.replicas[index].unchangedPeers =
                         self.isInSecondRound ? self.unchangedPeers & ~(1 << peer) : self.unchangedPeers | 1 << peer;
@@ -346,7 +350,7 @@ final class RecoveryModel {
     }
 
     private void raiseTerm(Replica replica, int term) {
-        if (term <= replica.term || defect == Defect.NO_TERM_FENCE) {
+        if (term <= replica.term || getCondition(replica) == Condition.CURRENT || defect == Defect.NO_TERM_FENCE) {
             return;
         }
         if (replica.role == Role.RECOVERING) {

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.stream.IntStream;
 import org.hopproof.log.client.RemoteLogClient;
+import org.hopproof.log.storage.RaftFile;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
@@ -63,6 +64,30 @@ class ResumeTest {
             assertThat(probe.term()).isEqualTo(term);
             assertThat(probe.condition()).isEqualTo(Probe.Condition.ACTIVE);
             group.listAsns(1, 1);
+        }
+    }
+
+    /** A current disk needs no recovery after a further restart, so only a stored term fences it. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void startingReplicaReportsARaisedTermOnlyIfAnotherStartWouldRecoverAgain(boolean isRebooted) throws IOException {
+        try (TestGroup group = new TestGroup(root, 1)) {
+            group.stop(0);
+            if (isRebooted) {
+                group.reboot(0);
+            }
+            group.start(
+                    0,
+                    new LogReplica.Internals(
+                            8192, (self, probes) -> new RecoveryRule.Wait("suspended"), RaftFile.Syncer.FDATASYNC));
+
+            Probe probe = group.getReplica(0)
+                    .consensus
+                    .answerProbe(group.records.get(0).fingerprint(), 1, 100)
+                    .join()
+                    .probe();
+
+            assertThat(probe.term() == 100).isEqualTo(isRebooted);
         }
     }
 
