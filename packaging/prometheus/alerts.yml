@@ -129,6 +129,14 @@ groups:
           summary: "{{ $labels.instance }} keeps losing router sessions"
           description: Leaks pass while a session is down. The node's log gives the cause of each loss.
 
+      - alert: HopproofRouterUnverified
+        expr: hopproof_unverified_router_sessions > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "A BMP session of {{ $labels.instance }} has carried no route that can be verified"
+          description: The node reports none of that router's leaks. "hopproof status" names the router and what it sends.
+
       - alert: HopproofStandbyDown
         expr: hopproof_partner_up == 0
         for: 1m

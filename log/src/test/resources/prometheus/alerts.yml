@@ -241,6 +241,21 @@ tests:
               summary: "A router of a keeps leaks because of its configuration"
               description: A rejection would cost it valid routes. Change the setting that "hopproof status" names.
 
+  - name: HopproofRouterUnverified
+    interval: 1m
+    input_series:
+      - {series: 'hopproof_unverified_router_sessions{instance="a"}', values: 1x16}
+      - {series: 'hopproof_unverified_router_sessions{instance="b"}', values: 1 1 0x14}
+    alert_rule_test:
+      - {eval_time: 14m, alertname: HopproofRouterUnverified, exp_alerts: []}
+      - eval_time: 15m
+        alertname: HopproofRouterUnverified
+        exp_alerts:
+          - exp_labels: {instance: a, severity: warning}
+            exp_annotations:
+              summary: A BMP session of a has carried no route that can be verified
+              description: The node reports none of that router's leaks. "hopproof status" names the router and what it sends.
+
   - name: HopproofRouterFlapping
     interval: 1m
     input_series:
