@@ -20,10 +20,10 @@ public final class LinkWindow {
     /** Bounds the share that a host gains by delaying its receipts while the relay is idle. */
     private static final int MAX_ROUND_TRIP_MILLIS = 4 * QUEUE_MILLIS;
 
-    /** A host keeps half a share more outstanding than is in flight, so that the relay has lookups when a receipt arrives. */
-    private static final float GRANT_PER_SHARE = 1.5f;
+    /** A host keeps a quarter of a share more outstanding than is in flight, so that the relay has lookups when a receipt arrives. */
+    private static final float GRANT_PER_SHARE = 1.25f;
 
-    /** Four times the wait of a host that keeps to its grant. */
+    /** Two flights. A host that keeps to its grant waits for a fraction of one. */
     private static final int MAX_WAIT_MILLIS = 2 * QUEUE_MILLIS;
 
     private static final int UNKNOWN = -1;
@@ -126,7 +126,7 @@ public final class LinkWindow {
 
     /** Returns the lookups that the host should have outstanding on this link. */
     public int getGrant() {
-        return (int) (GRANT_PER_SHARE * shared.getFairShareBytes() / linkCount * getRouteFactor() / meanResultBytes);
+        return (int) (GRANT_PER_SHARE * shared.getGrantedBytes(chargedBytes * linkCount) / linkCount * getRouteFactor() / meanResultBytes);
     }
 
     /**

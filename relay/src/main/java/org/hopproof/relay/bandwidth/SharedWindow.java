@@ -95,6 +95,14 @@ public final class SharedWindow {
         return windowBytes / blockedHosts.getCount();
     }
 
+    /**
+     * Returns the bytes that a host with {@code hostBytes} in flight can count on. Near the capacity few hosts are blocked at
+     * any moment, and the fair share among those would invite all others to overrun the window.
+     */
+    float getGrantedBytes(long hostBytes) {
+        return Math.min(getFairShareBytes(), Math.max(windowBytes / activeHosts.getCount(), hostBytes + freeBytes));
+    }
+
     /** Returns the bytes that a link may add to its {@code linkBytes} in flight, as one of a host's {@code linkCount}. */
     float getSendableBytes(long linkBytes, int linkCount) {
         // Sending lowers the free bytes too.
