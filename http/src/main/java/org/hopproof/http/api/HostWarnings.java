@@ -15,6 +15,10 @@ final class HostWarnings {
         transport.relays().stream()
                 .filter(relay -> !relay.isConnected())
                 .forEach(relay -> warnings.add("the relay at " + relay.address() + " is not connected"));
+        transport.relays().stream()
+                .filter(TransportStatus.RelayStatus::lacksMemory)
+                .forEach(relay -> warnings.add("the relay at " + relay.address()
+                        + " lacks the memory for some networks' sealed answers, so their paths are slower"));
         if (transport.unreachableNetworkCount() > 0) {
             warnings.add(transport.unreachableNetworkCount()
                     + " members are unreachable, so paths through them are unknown");

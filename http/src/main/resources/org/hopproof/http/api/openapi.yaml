@@ -949,7 +949,7 @@ components:
               type: array
               items:
                 type: object
-                properties: {address: {type: string}, is_connected: {type: boolean}, round_trip_millis: {type: integer}}
+                properties: {address: {type: string}, is_connected: {type: boolean}, round_trip_millis: {type: integer}, lacks_memory: {type: boolean}}
             reachable_host_count: {type: integer}
             host_count: {type: integer}
             unreachable_network_count: {type: integer}

@@ -126,7 +126,11 @@ public final class LinkWindow {
 
     /** Returns the lookups that the host should have outstanding on this link. */
     public int getGrant() {
-        return (int) (GRANT_PER_SHARE * shared.getGrantedBytes(chargedBytes * linkCount) / linkCount * getRouteFactor() / meanResultBytes);
+        return (int) (GRANT_PER_SHARE
+                * shared.getGrantedBytes(chargedBytes * linkCount)
+                / linkCount
+                * getRouteFactor()
+                / meanResultBytes);
     }
 
     /**
