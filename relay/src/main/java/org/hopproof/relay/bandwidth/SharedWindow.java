@@ -100,7 +100,8 @@ public final class SharedWindow {
      * any moment, and the fair share among those would invite all others to overrun the window.
      */
     float getGrantedBytes(long hostBytes) {
-        return Math.min(getFairShareBytes(), Math.max(windowBytes / activeHosts.getCount(), hostBytes + freeBytes));
+        return Math.min(
+                getFairShareBytes(), Math.max(windowBytes / activeHosts.getCount(), (float) (hostBytes + freeBytes)));
     }
 
     /** Returns the bytes that a link may add to its {@code linkBytes} in flight, as one of a host's {@code linkCount}. */
