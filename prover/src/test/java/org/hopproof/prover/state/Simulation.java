@@ -325,7 +325,7 @@ final class Simulation {
             hasRolledBack = true;
             hasRecoveredFromHistory = true;
             log.rollBack(new LogState(getDirectory(), earlier.registers()));
-        } else if (choice == 95
+        } else if (choice >= 95
                 && !allowsOldDisks
                 && register != null
                 && host.readDisk() != null

@@ -75,6 +75,17 @@ class StateSynchronizerTest {
     }
 
     @Test
+    void changeThatTimesOutWhileItIsPlannedIsNotSent() {
+        CompletableFuture<Change.Receipt> result = host.synchronizer.submitChange(addCustomer(20));
+        WriteDraft draft = host.synchronizer.pollDraft();
+        host.advanceTime(20_000);
+        host.synchronizer.pollDraft();
+        assertThatThrownBy(result::join).hasMessageContaining("nothing has changed");
+        draft.planWrite();
+        assertThat(host.synchronizer.finishDraft(draft)).isNull();
+    }
+
+    @Test
     void directoryAheadOfEveryRecordWaitsForALaterCache() {
         SteppedWriter other = network.addHost(BudgetSettings.DEFAULT);
         LogState earlier = network.log.getState();
