@@ -47,6 +47,13 @@ groups:
           summary: "Routes on {{ $labels.instance }} may leak, and another network's budget refuses the proof"
           description: These routes are accepted. "hopproof status" names the networks whose operators to ask.
 
+      - alert: HopproofRouteLimit
+        expr: hopproof_watched_route_free_bytes == 0 or increase(hopproof_unwatched_routes_total[10m]) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} has reached its limit of watched routes"
+          description: Further routes get no verdict. Enlarge the heap, or watch fewer routes.
+
       - alert: HopproofMissedDeadlines
         expr: >-
           sum without (reason) (rate(hopproof_verdict_reasons_total{reason=~"timeout|overloaded"}[5m]))

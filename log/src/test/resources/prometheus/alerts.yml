@@ -94,6 +94,28 @@ tests:
               description: These routes are accepted. "hopproof status" names the networks whose operators to ask.
       - {eval_time: 20m, alertname: HopproofPossibleLeakUnproven, exp_alerts: []}
 
+  - name: HopproofRouteLimit
+    interval: 1m
+    input_series:
+      - {series: 'hopproof_watched_route_free_bytes{instance="a"}', values: 9 9 0x3}
+      - {series: 'hopproof_watched_route_free_bytes{instance="b"}', values: 9x5}
+      - {series: 'hopproof_unwatched_routes_total{instance="b"}', values: 0 0 0 4x2}
+      - {series: 'hopproof_watched_route_free_bytes{instance="c"}', values: 9x5}
+      - {series: 'hopproof_unwatched_routes_total{instance="c"}', values: 7x5}
+    alert_rule_test:
+      - {eval_time: 1m, alertname: HopproofRouteLimit, exp_alerts: []}
+      - eval_time: 4m
+        alertname: HopproofRouteLimit
+        exp_alerts:
+          - exp_labels: {instance: a, severity: critical}
+            exp_annotations:
+              summary: a has reached its limit of watched routes
+              description: Further routes get no verdict. Enlarge the heap, or watch fewer routes.
+          - exp_labels: {instance: b, severity: critical}
+            exp_annotations:
+              summary: b has reached its limit of watched routes
+              description: Further routes get no verdict. Enlarge the heap, or watch fewer routes.
+
   - name: HopproofMissedDeadlines
     interval: 1m
     input_series:

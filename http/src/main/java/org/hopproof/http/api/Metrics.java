@@ -100,7 +100,8 @@ final class Metrics {
         series.addGauge("watched_routes", "Routers' routes that are watched.", verifier.watchedRoutes());
         series.addGauge("watched_route_bytes", "Memory of the watched routes.", verifier.watchedRouteBytes());
         series.addGauge("watched_route_free_bytes", "Memory left for watched routes.", verifier.freeRouteBytes());
-        series.addCounter("unwatched_routes", "Routes refused at a limit of watched routes.", verifier.unwatchedRoutes());
+        series.addCounter(
+                "unwatched_routes", "Routes refused at a limit of watched routes.", verifier.unwatchedRoutes());
         series.addGauge("answer_cache_bytes", "Memory of the answer caches.", verifier.answerCacheBytes());
         series.addGauge("connected_hosts", "Hosts with open connections.", verifier.connectedHosts());
     }
