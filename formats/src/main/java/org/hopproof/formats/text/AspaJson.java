@@ -223,11 +223,19 @@ public final class AspaJson {
 
     /** {@code valid_until} is from {@code rpki-client -f}, and {@code source} from Routinator's jsonext. */
     private static long readExpiry(JsonNode record) {
-        LongStream endTimes = record.path("source").findValuesAsText("notAfter").stream()
-                .mapToLong(text -> parseTime("notAfter", text).getEpochSecond());
+        // A merged record lists the providers of all its objects, so it denies none wrongly while one of them is valid.
+        LongStream endTimes = record.path("source").valueStream().mapToLong(AspaJson::readEndTime).max().stream();
         LongStream expiries = Stream.of("expires", "valid_until")
                 .mapToLong(field -> record.path(field).asLong(Long.MAX_VALUE));
         return Math.max(0, LongStream.concat(endTimes, expiries).min().orElseThrow());
+    }
+
+    /** An object has its own validity and that of its chain. */
+    private static long readEndTime(JsonNode object) {
+        return object.findValuesAsText("notAfter").stream()
+                .mapToLong(text -> parseTime("notAfter", text).getEpochSecond())
+                .min()
+                .orElse(Long.MAX_VALUE);
     }
 
     /** Routinator writes {@code generated}, in Unix seconds, and rpki-client {@code buildtime}. */

@@ -121,6 +121,8 @@ class PolicyReaderTest {
     @ValueSource(
             strings = {
                 "provider,customer,relationship\n8,7,-1",
+                "{\"customer\": 7, \"providers\": [8], \"source\": [{\"validity\": {\"notAfter\": \"1970-01-01T00:00:09Z\"}},"
+                        + " {\"validity\": {\"notAfter\": \"1970-01-02T00:00:00Z\"}}]}",
                 "[{\"customer\": 7, \"providers\": [9], \"expires\": 100}, {\"customer\": 7, \"providers\": [8]}]",
                 "{\"aspa\": {\"AS7\": [\"AS8\"], \"9\": [1]}}",
                 "{\"customer_asid\": 7, \"providers\": [8], \"expires\": 101, \"validation\": \"OK\"}"
