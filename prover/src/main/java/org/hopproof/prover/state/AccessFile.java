@@ -31,7 +31,9 @@ public record AccessFile(int version, byte @Nullable [] keySeed, List<Network> n
     @JsonInclude(JsonInclude.Include.NON_NULL)
     public record Network(long asn, byte[] presharedKey, byte @Nullable [] firstRecord) {
         public Network(long asn, byte[] presharedKey, byte @Nullable [] firstRecord) {
-            Asn.fromLong(asn);
+            if (Asn.fromLong(asn) == 0) {
+                throw new BadInputException("asn is missing or 0");
+            }
             Binary.requireLength("preshared_key", presharedKey, Sha256.LENGTH);
             this.asn = asn;
             this.presharedKey = presharedKey;

@@ -57,6 +57,7 @@ class AccessFileTest {
     @CsvSource(delimiter = '|', textBlock = """
             "version" : 1       | "version" : 2           | version 2
             4200000000          | 5200000000              | 5200000000
+            4200000000          | null                    | asn is missing
             4200000000          | 7                       | another network
             "preshared_key" : " | "preshared_key" : "AAAA | preshared_key
             "first_record" : "  | "first_record" : "////  | damaged
