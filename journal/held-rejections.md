@@ -38,6 +38,17 @@ Routers always take it: they act only on rejections.
 The code is under 7908 because the shipped configurations delete that function everywhere, also from FRR's aggregates. Any fresh result overrides, also `unknown`.
 So when both hosts lose the log, a leak that only the earlier one had proven is in use for the few seconds until the later one is stale too.
 
+## Measured
+
+One run each, on a busy machine.
+
+| Test | 0.4.0 | Now |
+|---|---|---|
+| BIRD, the log's majority stopped for 45 s: the leak in use | 38 s | 0 s |
+| One BGP session with 17,000,000 routes on 2,125,000 paths and 2 threads, the log killed: of 10,000 rejections | All withdrawn at 25 s | All held by 26 s, none withdrawn |
+
+Both versions kept that session, so this table does not need the mark. Only `HeldLeakTest` shows the mark saving a session, with a slow reader. A path for each route was not tried.
+
 ## Wrong guesses
 
 - The settings' lease looked as if it would switch a host with a standby to report-only in every outage. It does so only if the host is known to lack a change.
