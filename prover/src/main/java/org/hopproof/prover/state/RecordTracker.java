@@ -185,7 +185,11 @@ final class RecordTracker {
             return StateStatus.CONFLICT;
         }
         if (content.findLoggedKeys(directory) == null) {
-            return StateStatus.KEYS_LOST;
+            // A record that includes the log's would have its keys, so an old disk has repeated a write's counter.
+            CheckedRecord logged = register.record;
+            return logged != null && logged.findLoggedKeys(directory) != null
+                    ? StateStatus.CONFLICT
+                    : StateStatus.KEYS_LOST;
         }
         if (isCommitmentLost(content, directory, index)) {
             return StateStatus.COMMITMENT_LOST;

@@ -36,8 +36,8 @@ import org.hopproof.prover.state.proto.NetworkState;
 final class InvariantChecker {
     private record SentWrite(NetworkState state, PlanInputs inputs) {}
 
-    /** The wall time and the cached record of a host when it planned a write. */
-    record PlanInputs(long wallMillis, NetworkState cached) {}
+    /** What a host knew when it planned a write. */
+    record PlanInputs(long wallMillis, NetworkState cached, Directory directory) {}
 
     /** A command that a host has taken. */
     private static final class Call {
@@ -186,9 +186,7 @@ final class InvariantChecker {
         paidSubjects.addAll(state.getLedger().getFreeSubjectsList());
         paidSubjects.addAll(AsnLists.toList(States.getPolicy(state).getNeighbors()));
         disclosedSubjects.addAll(state.getLedger().getDisclosedSubjectsList());
-        if (Operation.readTrace(state).stream()
-                .skip(previous == null ? 0 : Operation.readTrace(previous).size())
-                .anyMatch(id -> calls.get(id).operation.name.equals("reset budget"))) {
+        if (addsOperation(previous, state, "reset budget")) {
             // The reset may follow a disclosure inside one write.
             disclosedSubjects.addAll(sender.disclosedSubjects);
         }
@@ -211,10 +209,11 @@ final class InvariantChecker {
                     .isTrue();
         }
         if (previous != null && !simulation.hasRecoveredFromHistory) {
-            long wallMillis = sentWrites.get(transaction.computeHash()).inputs.wallMillis;
+            PlanInputs inputs = sentWrites.get(transaction.computeHash()).inputs;
             transaction
                     .commands()
-                    .forEach(command -> checkPublicCause(command, previous, state, before.directory(), wallMillis));
+                    .forEach(
+                            command -> checkPublicCause(command, previous, state, inputs.directory, inputs.wallMillis));
         }
         NetworkState cached = sentWrites.get(transaction.computeHash()).inputs.cached;
         if (previous != null && cached != null && isFirstCommit) {
@@ -240,6 +239,12 @@ final class InvariantChecker {
                     .anyMatch(id -> !Operation.readTrace(cached).contains(id)
                             && calls.get(id).operation.change.kind() != Change.Kind.ORDINARY);
         }
+    }
+
+    private boolean addsOperation(NetworkState previous, NetworkState state, String name) {
+        return Operation.readTrace(state).stream()
+                .skip(previous == null ? 0 : Operation.readTrace(previous).size())
+                .anyMatch(id -> calls.get(id).operation.name.equals(name));
     }
 
     private void checkLinearizability(NetworkState state) {
@@ -276,7 +281,7 @@ final class InvariantChecker {
                 assertThat(States.authenticate(state, credential)).isEqualTo(access));
     }
 
-    private static void checkPublicCause(
+    private void checkPublicCause(
             Command command, NetworkState previous, NetworkState state, Directory directory, long wallMillis) {
         int index = directory.findIndex(Simulation.ASN);
         boolean hasCause;
@@ -285,6 +290,8 @@ final class InvariantChecker {
             hasCause = !listCommittedValues(previous).equals(listCommittedValues(state))
                     || directory.getRoot(index).length == 0
                     || previous.getKeys().getIsEpochDue()
+                    // Later commands of the same write may have suspended the claim again.
+                    || addsOperation(previous, state, "reset claim")
                     || remainingMillis <= 0
                     || remainingMillis > 2 * EpochPlanner.MAX_REFRESH_MILLIS
                     // A record that restores a later one, or ends a conflict, lacks the directory's root.

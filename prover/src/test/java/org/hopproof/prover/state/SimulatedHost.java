@@ -126,7 +126,8 @@ final class SimulatedHost implements Clock {
         WriteDraft draft = synchronizer == null ? null : synchronizer.pollDraft();
         if (draft != null) {
             draft.planWrite();
-            InvariantChecker.PlanInputs planned = new InvariantChecker.PlanInputs(getWallMillis(), view.cached());
+            InvariantChecker.PlanInputs planned = new InvariantChecker.PlanInputs(
+                    getWallMillis(), view.cached(), view.logView().directory());
             schedule(simulation.drawDelayMillis(), () -> sendWrite(synchronizer.finishDraft(draft), planned));
         }
         if (synchronizer != null

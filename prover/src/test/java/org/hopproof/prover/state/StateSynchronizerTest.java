@@ -305,6 +305,21 @@ class StateSynchronizerTest {
     }
 
     @Test
+    void rotationBehindARepeatedCounterIsAConflict() {
+        SteppedWriter other = network.addHost(BudgetSettings.DEFAULT);
+        LogState earlier = network.log.getState();
+        host.applyChange(addCustomer(20));
+        host.applyChange(addCustomer(21));
+        other.runUntilIdle();
+        network.log.rollBack(earlier);
+        SteppedWriter withEmptyDisk = new SteppedWriter(network.log, host.key, network.origin, BudgetSettings.DEFAULT);
+        withEmptyDisk.applyChange(AccessChanges.rotateKeys(NetworkKeys.generate()));
+        assertThat(other.runUntilIdle()).isEqualTo(StateStatus.CONFLICT);
+        other.applyChange(Change.resolveConflict(true));
+        assertThat(withEmptyDisk.runUntilIdle()).isEqualTo(StateStatus.READY);
+    }
+
+    @Test
     void hostServesNoRecordOfALaterFormat() {
         SteppedWriter other = network.addHost(BudgetSettings.DEFAULT);
         other.synchronizer.submitChange(Change.of(
