@@ -23,8 +23,15 @@ would follow that log without adopting it. The rule does not apply while an acti
 **The price.** With all five answering, two old disks are tolerated. With four, one is. A replica therefore waits 5 s for the last voter; without that wait the
 weaker rule would win nearly every start.
 
-**The search.** `RecoveryModel` with 5 replicas, 2 restarts, no election and one old disk at a time has 869,422 states and no violation. It finds a lost entry
-without the raised terms, and with a bare majority. Bounds with an election were not searched for this rule, and the model has no change of voters.
+**The search.** `RecoveryModel` with 5 replicas, 2 restarts, no election and one old disk at a time has 868,655 states and no violation, and runs as a test.
+It finds a lost entry without the raised terms, and with a bare majority.
+
+**With 3 restarts it found a fault in my first version,** after 18,014,924 states. I had argued that a replica which forgets a raised term must recover again.
+One that is *starting from a current disk* need not: it reported the raised term, restarted, kept its own log and term, and acknowledged e to the absent leader.
+Such a replica now reports its stored term until it is active, so the prober does not count it. `ResumeTest` has that case.
+
+With the fix, the search with 3 restarts and one with 2 restarts and an election each ran for 12 minutes without a violation, and **neither finished**. The model
+has no change of voters.
 
 **2 of 3** cannot tolerate an old disk, so `log resume` takes the operator's word for it, and uses the same raise. The word lapses if the majority does, so that it
 cannot apply to other disks later.
