@@ -190,15 +190,11 @@ class HttpLeakTest extends HttpTestBase {
         try {
             announceLeaks(1);
             waitUntil(blocked::isDone);
+            long startNanos = System.nanoTime();
 
-            // A wait for the tracker would make every request take 2 s, and a stall of the machine only some.
-            waitUntil(
-                    () -> {
-                        long startNanos = System.nanoTime();
-                        fixture.sendAsOperator("GET", "verify?evidence=true&path=" + VALID_PATH, "");
-                        return Duration.ofNanos(System.nanoTime() - startNanos);
-                    },
-                    duration -> duration.compareTo(Duration.ofSeconds(2)) < 0);
+            fixture.sendAsOperator("GET", "verify?evidence=true&path=" + VALID_PATH, "");
+
+            assertThat(Duration.ofNanos(System.nanoTime() - startNanos)).isLessThan(Duration.ofSeconds(2));
         } finally {
             resumed.complete(null);
         }
