@@ -36,7 +36,22 @@ the reserve of half a window. The constants of the live window stay: `AdmissionT
 
 `bench host-overload --networks 10000`, JDK 17, no wrong verdict in any run. Cells are thousands of updates/s in time.
 
-The first two rows ran on a machine with a load average of 10 to 40, on 10 reserved cores, once each with floods of 3 s. The release had no unreported first flood, so its first cell includes compilation.
+**Side by side,** alternating three times on an otherwise idle machine of 32 EPYC cores, beside two other labs, with floods of 2 s. Old is `7a87507d` with the command registered, and new is `ff286345`,
+which also has other changes to the verifier and the relays. The virtual CPUs waited 25, 4 and 10 s for their host in the old runs, and 3 s in each new one.
+
+| Flood | Offered, thousands/s | Old | New | Small routers, %: old | New |
+|---|---|---|---|---|---|
+| Cold routers | 80 | 80, 73, 80 | 80, 80, 80 | 100, 95, 100 | 100 |
+| | 130 | 84, 103, 119 | 113, 111, 94 | 81, 89, 95 | 100 |
+| | 360 | 26, 36, 27 | 110, 110, 97 | 48, 53, 53 | **97.7**, 100, 100 |
+| | 1,200 | 6, 8, 9 | **69**, 106, 116 | 19, 32, 30 | **91.5**, 99.9, 100 |
+| One table | 600 | 37, 204, 383 | 483, 600, 600 | 68, 80, 82 | 100 |
+| | 1,000 | 72, 29, 36 | 552, 507, 505 | 36, 9, 25 | 100 |
+
+At 3 times the capacity, each new run kept at least 97% of its rate at 130,000/s. At 10 times, two kept 96% or more and one 62%, against a goal of 70%. The old version lost 540,000 to 960,000 routes
+at the highest rate, and the new one none. The normal load was all in time a second after each new flood.
+
+**Earlier runs.** The next two rows ran on a machine with a load average of 10 to 40, on 10 reserved cores, once each with floods of 3 s. The release had no unreported first flood, so its first cell includes compilation.
 
 | Offered, thousands/s | 80 | 130 | 300 | 1,000 | Small routers at 300 |
 |---|---|---|---|---|---|
@@ -80,16 +95,18 @@ The measured rate is lower still, and the host's process had only 1.6 of its 2 c
 
 | Goal | Result | What stands in the way |
 |---|---|---|
-| 1.5 µs a route | 2.0 to 2.6 at 600,000/s, and 2.8 to 3.3 at 300,000/s, for the whole process; it was 5 at 300,000/s on another machine | Reading and sending alone are 0.6 µs. At 300,000/s each millisecond has its own writes and wake-ups |
-| p99.9 of 10 ms at 300,000/s | 28 to 52 ms on 2 cores in a first table; the median is 2 ms | Compilation during that table is the suspect. The pacing is unchanged |
-| A twentieth of a core at 700/s | Unchanged: 0.28 cores on the shared machine, one run | Polls and wake-ups are 30% of the loops' time, socket writes 17% and TLS 14%, once for each update. Only batches of 5 ms or more would reach the goal |
+| 1.5 µs a route, whole process | Side by side: 2.3 before and 1.9 to 2.5 after at 600,000/s; 2.9 to 4.2 and 2.6 to 3.7 at 300,000/s. **No gain beyond the noise** | Reading and sending alone are 0.6 µs. At 300,000/s each millisecond has its own writes and wake-ups |
+| p99.9 of 10 ms at 300,000/s | 19 to 115 ms before and 36 to 59 after, on 2 cores; the median is 2 to 3 ms | Not traced. Compilation and collections are the suspects. The pacing is unchanged |
+| A twentieth of a core at 700/s | **Worse: 0.19 to 0.23 cores before, and 0.25 to 0.29 after** (`--flood table --rate 200`, with the small routers) | Polls and wake-ups are 30% of the loops' time, socket writes 17% and TLS 14%, once for each update. Only batches of 5 ms or more would reach the goal |
+
+The load of 700/s ran in the first 40 s after the start. The [shorter warm-up](node-start.md) leaves the code that runs once in a pass to be compiled then, which is the suspect for the rise. A later minute was not measured.
 
 Three changes cut work for each route, and were not timed apart: one copy for consecutive frames of a partition, one for consecutive results, and a list in place of the hash table of pending announcements.
 Pausing a connection's reads for 5 ms would divide the cost at 700/s by three, but would limit a client that waits for each result to 200 a second, so it was not built.
 
 ## Next
 
-1. A credit in the stream protocol, for floods of known paths.
+1. A credit in the stream protocol, for floods of known paths. And the cost at 700/s some minutes after the start.
 2. On 32 cores at 1.4 times the capacity, 4% of the updates were decided but late, with collections of 1.7 s in 4 s over four hosts. Find what they copy.
 3. BGP and BMP sessions do not pass the `SessionScheduler`. They have back pressure, and share only the window fairly.
 4. The verifier's own forced retries are still counted for each table. Few paths get there now, and at most 4 are open while others wait.
