@@ -84,3 +84,9 @@ The sampler starts with the first request for counters, so production never runs
 - A loop that the garbage collector has stopped counts as asleep, and the sampler is stopped with it. The pauses are printed separately.
 - The processor limit uses the one roofline above on every machine. The bandwidth limit needs `--relay-mbit`, because a link's rate cannot be read from inside a virtual machine.
 - A cause for the last hosts is a comparison with the median host: a fault, then 1.25 times the withheld CPU time, the updates or the pauses. Without any, the host waited for others or was merely last.
+
+## After the new tables, admission and relay shares
+
+**Questions that one machine cannot answer.** Does the main job run at 100,000 networks, with hosts that no longer probe each other and relays that divide their links?
+Which resource ends it now? And does the rate hold past the capacity of two relays on a real network, where 0.4.0 fell to 14,800 updates/s?
+The layouts are the two above, so that the figures compare.
