@@ -16,6 +16,8 @@ the [manual](../docs/README.md) describes the present.
 - [stripped-routes](stripped-routes.md): What the default budget proves on routes without tokens.
 - [privacy-review](privacy-review.md): A model's review of the encryption and the guarantees.
 - [sealed-answer-review](sealed-answer-review.md): A model's review of sealed answers.
+- [commitment-format-2](commitment-format-2.md): A tiered BLAKE3 tree with 378-byte answers: the format, its kernels and candidates, and the steps to wire it in.
+- [public-threshold](public-threshold.md): No provider is exempt from the budget. The exemption let one member list providers, and proved no leak. It **supersedes** that part of budget-ledger and bug-public-provider-at-standby.
 
 ## Provers and standbys
 
@@ -25,6 +27,9 @@ the [manual](../docs/README.md) describes the present.
 - [standby-replication](standby-replication.md): Up to three hosts share a network's tree and secrets. Its order of a change's steps is **superseded** by [fenced-changes](fenced-changes.md).
 - [fenced-changes](fenced-changes.md): Each policy change is one fenced value.
 - [in-sync-set](in-sync-set.md): An in-sync set orders the changes of customers that the log must not show.
+- [private-record](private-record.md): The host's side of the private record: decisions, the simulation with its planted faults, and the time to acknowledge a change.
+- [private-record-switch](private-record-switch.md): What nodes and commands still need before they use the record, and what can then be deleted.
+- [policy-checks](policy-checks.md): Refusing a change that cuts the network off, the warnings of `status`, and undecided routes.
 
 ## The log
 
@@ -35,6 +40,10 @@ the [manual](../docs/README.md) describes the present.
 - [log-fan-out](log-fan-out.md): Only the receiving replica verifies a signature.
 - [snapshot-digest](snapshot-digest.md): A second replica confirms a snapshot.
 - [directory-hosts](directory-hosts.md): Host slots, fences, routes and relays in the directory.
+- [group-commit](group-commit.md): Concurrent commands share a block, under one fair limit; why 100 changes/s took 94 s.
+- [registers](registers.md): Each network's encrypted record at the replicas: its store, its digest and what others can learn.
+- [log-resume](log-resume.md): 4 of 5 replicas continue after raising their terms; hosts return to their first replica.
+- [earlier-releases](earlier-releases.md): Why daemons no longer talk to earlier ones, how they refuse them, and the feature level.
 
 ## Relays and transport
 
@@ -48,6 +57,8 @@ the [manual](../docs/README.md) describes the present.
 - [lookup-overload](lookup-overload.md): A busy relay is back pressure.
 - [transport-deletions](transport-deletions.md): Which timers and probes were deleted, and at what cost.
 - [host-cost](host-cost.md): Batching lowers a question's cost outside the verifier. The verifier's prefetching is **superseded** by [verifier-pipeline](verifier-pipeline.md).
+- [relay-bandwidth](relay-bandwidth.md): A relay's shared window, grants and refusals. It replaces the design of lookup-overload.md.
+- [relay-failover](relay-failover.md): Replacing silent relays, reports in place of probes, sessions at first use, and the size of the store.
 
 ## The verifier
 
@@ -67,6 +78,10 @@ the [manual](../docs/README.md) describes the present.
 - [jit-warm-up](jit-warm-up.md): The JIT options that keep compiled code valid.
 - [small-node](small-node.md): The start and the memory of one network on 2 cores.
 - [steady-latency](steady-latency.md): Pauses and pacing under a light load, and one fast router.
+- [verifier-tables](verifier-tables.md): Overlapping the verifier's cache misses, stored results, 30 bytes a route, idle caches, and why 1.3 µs is out of reach so far.
+- [host-overload](host-overload.md): Refusal before parsing, fair queues for sessions, and the stream's cost. It replaces the admission rules of overload.md.
+- [node-start](node-start.md): A warm-up of fixed size, and the JVM's cache.
+- [stated-role](stated-role.md): A stated role alone decides `leak_proven`, and `audit` does not trust it.
 
 ## Routers and interfaces
 
@@ -81,6 +96,11 @@ the [manual](../docs/README.md) describes the present.
 - [router-output](router-output.md): A line of router output is read or refused, never skipped.
 - [leak-index](leak-index.md): An index of current leaks replaces a ring of results.
 - [leak-attribution](leak-attribution.md): The citations show when a policy may be incomplete.
+- [held-rejections](held-rejections.md): Rejections outlast a stale log, and a session is marked stale once.
+- [incident-states](incident-states.md): An incident ends only when its end was seen.
+- [unrouted-limit](unrouted-limit.md): What the limit on unrouted prefixes counts, and what it releases.
+- [router-standards](router-standards.md): Each difference of BGP, BMP and enforcement from the standards, changed or kept.
+- [standards-review](standards-review.md): Differences from the standards and unsafe defaults: which are fixed, and why the others are not.
 
 ## Tests and measurements
 
@@ -99,6 +119,9 @@ the [manual](../docs/README.md) describes the present.
 - [performance-history](performance-history.md): The figures of commit 605fa24. **Superseded** by [performance](../docs/reference/performance.md).
 - [performance-0.3.0](performance-0.3.0.md): Release 0.3.0 against 0.2.0 and the first version, and the figures of commits 3e015ca, 896ac7d and 6530279.
 - [performance-0.4.0](performance-0.4.0.md): What the fixes of release 0.4.0 cost.
+- [time-table](time-table.md): Where the time goes on 500 machines, and how each benchmark measures that.
+- [real-topology](real-topology.md): CAIDA's topology with default settings, and the failure of its largest network.
+- [testing-0.5.0](testing-0.5.0.md): What a model that wrote none of the code tried on real processes: what held, what broke, and which tests became less strict.
 
 ## Bugs
 
