@@ -6,7 +6,7 @@ In 0.4.0 the verifier's bookkeeping took 5.6 of a question's 14.3 µs, against 0
 [two](verifier-memory.md) [rewrites](batch-pipeline.md) had found that prefetching gains 1%. A watched route took 69 bytes, so a node of 8 GiB stopped at 17,400,000.
 
 **The goals for speed are missed.** A cold question's bookkeeping fell by about 30% where memory is slow, and by 0.6 to 0.8 µs in a lab on an idle machine; the goal needs 77%.
-Where the tables fit the processor's caches it gained nothing. The goal for memory is met, in one process.
+Where the tables fit the processor's caches it gained nothing, and **the highest rate of the whole system has not risen.** The goal for memory is met, in one process.
 
 ## Method
 
@@ -77,6 +77,41 @@ The final form (15d3b2fc) against 7b960b36 on such an idle machine, three altern
 That form also stores a slot's owner once for consecutive slots. A profile of a lab put 4.2% of a host's time in a method that runs four times a second, which I take for G1's
 barrier code, laid out next to it. That is a guess, and the change was not timed by itself.
 
+## The whole system against 0.4.0
+
+`bench mass-reset --networks 40000 --seed 9173 --rate 300000,900000,1100000,1300000,1550000,1900000 --duration 3` on 32 otherwise idle cores of an AMD EPYC, JDK 17.
+3ab47e1d and 32a2f3f0 ran alternately, three times each. The latter also has the new admission of streams and the changes to relays. No verdict was wrong.
+The virtual cores waited 29, 26 and 4 s for real ones with 0.4.0, and 14, 20 and 1 s with 32a2f3f0.
+
+| Updates/s | Version | In time, % | p99.9, ms | µs a question |
+|---|---|---|---|---|
+| 300,000 | 0.4.0 | 100, 100, 100 | 92, 77, 89 | 25.3, 25.0, 24.2 |
+| | 32a2f3f0 | 100, 100, 100 | **18, 19, 13** | 27.6, 27.6, 24.7 |
+| 900,000 | 0.4.0 | 100, 100, 100 | 49, 56, 57 | 16.5, 17.1, 16.1 |
+| | 32a2f3f0 | 100, 100, 100 | 57, 57, 45 | 17.1, 17.5, 16.5 |
+| 1,100,000 | 0.4.0 | 100, 100, 100 | 90, 92, 98 | 15.0, 15.5, 15.3 |
+| | 32a2f3f0 | 100, 100, 100 | 113, 67, 79 | 15.5, 15.4, 15.5 |
+| 1,300,000 | 0.4.0 | 100, 100, 100 | 138, 95, 75 | 14.0, 14.2, 13.3 |
+| | 32a2f3f0 | **99.86**, 100, 100 | 160, 118, 81 | 14.5, 14.4, 14.0 |
+| 1,550,000 | 0.4.0 | **91.4**, 100, 100 | 295, 144, 123 | 14.0, 13.3, 12.5 |
+| | 32a2f3f0 | 100, 100, 100 | 137, 158, 119 | 13.2, 13.3, 13.0 |
+| 1,900,000 | 0.4.0 | 58.9, 90.2, 98.8 | 489, 215, 190 | 15.1, 13.0, 11.7 |
+| | 32a2f3f0 | 86.1, 89.2, 94.5 | 251, 218, 198 | 13.2, 12.9, 11.9 |
+
+**Both pass 1,550,000/s and miss 1,900,000/s.** The tail at 300,000/s is a fifth, and still above the goal of 10 ms. Up to 1,300,000/s a question costs about 0.4 µs more, and 1.8 at 300,000/s.
+So the 0.6 to 0.8 µs above are either spent by other changes, or were not gained at 40,000 networks. No run separates the two.
+
+| 32a2f3f0, ranges of three runs, and of two at 1,900,000/s | 1,550,000/s | 1,900,000/s |
+|---|---|---|
+| Limit at 2.0 µs a question, ms, of 3,000 offered | 354 | 423 to 434 |
+| Hosts finished, ms: half; 90% and last | 3,005 to 3,006; 3,006 to 3,011 | 3,016 to 3,065; 3,032 to 3,175 |
+| Hosts' loops, %: computing; sending; on disk | 73 to 75; 4; 0 | 82 to 83; 3 to 4; 0 |
+| Their waits, %: for a core; answers; a batch; work | 5; 4 to 5; 7 to 11; 3 to 4 | 7 to 8; 2; 0 to 2; 4 |
+| Relays' loops, %: computing; sending; waiting for a core | 47 to 50; 14 to 16; 13 to 14 | 51; 11 to 12; 21 to 24 |
+| Machine idle, % | 22 to 24 | 13 to 15 |
+
+The last host had no cause of its own. The limit is still the hosts' computing.
+
 ## Memory
 
 One of two event loops of a large router, in the harness: 17 full feeds and 2,983 sessions of 1,000 routes, which is 10,000,000 routes on this loop. The heap is measured after full collections.
@@ -133,5 +168,6 @@ The tick over 3,000 idle tables takes 6% of each event loop (4% in 0.4.0). It co
 
 ## Next
 
-1. Run the large router over sockets, with all sessions starting at once, and measure its bytes over BGP and BMP.
-2. With the next commitment format, try the entry of 16 bytes and the row for each ASN. Time them on an idle machine, at 40,000 networks.
+1. Time b640cb2c against 32a2f3f0 on an idle machine, to find where the gain of the batches went.
+2. Run the large router over sockets, with all sessions starting at once, and measure its bytes over BGP and BMP.
+3. With the next commitment format, try the entry of 16 bytes and the row for each ASN. Time them on an idle machine, at 40,000 networks.
