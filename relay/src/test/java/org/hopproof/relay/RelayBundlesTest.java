@@ -1,5 +1,6 @@
 package org.hopproof.relay;
 
+import java.util.stream.IntStream;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.hopproof.net.Polling.waitUntil;
 
@@ -162,31 +163,38 @@ class RelayBundlesTest {
     @Test
     void fullWindowOfLookupsIsAnsweredInOrder() throws Exception {
         Bundle bundle = publishEpoch(member, 1, 256);
-        int frameCount = LookupFrames.MAX_PENDING_COUNT / 1024;
-        for (int frameIndex = 0; frameIndex < frameCount; frameIndex++) {
+        List<Integer> numbers =
+                IntStream.range(0, LookupFrames.MAX_PENDING_COUNT).boxed().toList();
+
+        // So many lookups exceed any grant, and a host repeats those that are refused.
+        while (!numbers.isEmpty()) {
+            numbers = lookUpInOrder(bundle, numbers);
+        }
+
+        assertThat(relay.getBundleStatistics().hits()).isEqualTo(1 + LookupFrames.MAX_PENDING_COUNT / 1024 * 682L);
+    }
+
+    /** Checks the result of each of the {@code numbers}, of which a third are misses. Returns those that were refused. */
+    private List<Integer> lookUpInOrder(Bundle bundle, List<Integer> numbers) throws InterruptedException {
+        for (int start = 0; start < numbers.size(); start += 1024) {
             ByteBuf frame = Unpooled.buffer();
             Frames.beginFrame(frame, Frames.LOOKUPS, 0);
-            for (int index = 0; index < 1024; index++) {
-                LookupFrames.writeLookup(
-                        frame,
-                        index,
-                        1,
-                        1,
-                        bundle.getIdHigh(index % 256),
-                        index % 3 == 0 ? 0 : bundle.getIdLow(index % 256));
+            for (int number : numbers.subList(start, Math.min(numbers.size(), start + 1024))) {
+                long idLow = number % 1024 % 3 == 0 ? 0 : bundle.getIdLow(number % 256);
+                LookupFrames.writeLookup(frame, number, 1, 1, bundle.getIdHigh(number % 256), idLow);
             }
             host.writeFrame(Frames.endFrame(frame, 0));
         }
-        int hitCount = 0;
-        for (int count = 0; count < LookupFrames.MAX_PENDING_COUNT; count++) {
+        List<Integer> refused = new ArrayList<>();
+        for (int number : numbers) {
             String result = host.results.take();
-            // So many lookups exceed any grant.
-            assertThat(result)
-                    .isIn(count % 1024 % 3 == 0 ? RawHost.MISS : getAnswer(bundle, count % 256), RawHost.REFUSED);
-            hitCount += result.equals(getAnswer(bundle, count % 256)) ? 1 : 0;
+            if (result.equals(RawHost.REFUSED)) {
+                refused.add(number);
+            } else {
+                assertThat(result).isEqualTo(number % 1024 % 3 == 0 ? RawHost.MISS : getAnswer(bundle, number % 256));
+            }
         }
-        assertThat(hitCount).isPositive();
-        assertThat(relay.getBundleStatistics().hits()).isEqualTo(1 + hitCount);
+        return refused;
     }
 
     @Test

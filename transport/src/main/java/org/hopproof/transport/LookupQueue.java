@@ -184,10 +184,16 @@ final class LookupQueue {
             return isAlternativeTo(other);
         } else if (Math.abs(faultShare - other.faultShare) > MAX_FAULT_SHARE_DIFFERENCE) {
             return faultShare < other.faultShare;
-        } else if (Math.abs(getRoundTripMillis() - other.getRoundTripMillis()) > Timing.NEAR_MILLIS) {
-            return getRoundTripMillis() < other.getRoundTripMillis();
+        } else if (isNearerThan(other) || other.isNearerThan(this)) {
+            return isNearerThan(other);
         }
         return getLoad() < other.getLoad();
+    }
+
+    /** The wait behind a full window counts, since the other relay's round trip may only include a queue too. */
+    private boolean isNearerThan(LookupQueue other) {
+        int millis = hasFreeWindow() ? getRoundTripMillis() : Math.max(getRoundTripMillis(), lastWaitMillis);
+        return millis + Timing.NEAR_MILLIS < other.getRoundTripMillis();
     }
 
     private float getLoad() {

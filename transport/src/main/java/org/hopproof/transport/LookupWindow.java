@@ -11,7 +11,10 @@ final class LookupWindow {
     static final int MIN_SIZE = 4;
 
     /** Longer than the wait at a relay that is overloaded, so that its grant alone decides there. */
-    static final int MAX_QUEUE_MILLIS = 2 * SharedWindow.QUEUE_MILLIS;
+    private static final int MAX_QUEUE_MILLIS = 2 * SharedWindow.QUEUE_MILLIS;
+
+    /** The wait at which the window settles when it limits the link, and the relay's grant does not. */
+    private static final int OWN_QUEUE_MILLIS = SharedWindow.QUEUE_MILLIS + Timing.TIMER_MILLIS;
 
     private int grantedSize = SealedAnswerSource.MAX_WINDOW_SIZE;
     private int deliverableSize = SealedAnswerSource.MAX_WINDOW_SIZE;
@@ -70,7 +73,8 @@ final class LookupWindow {
     }
 
     private void recordRate(int queueSize, int waitMillis) {
-        int limitMillis = baseMillis + MAX_QUEUE_MILLIS;
+        boolean isOwnQueue = 2 * queueSize > deliverableSize && 2 * queueSize < grantedSize;
+        int limitMillis = baseMillis + (isOwnQueue ? OWN_QUEUE_MILLIS : MAX_QUEUE_MILLIS);
         int size = queueSize * limitMillis / Math.max(Timing.TIMER_MILLIS, waitMillis);
         // Without the least growth, a route whose delay is just within the limit would keep the window at any size.
         int grownSize = Math.max(deliverableSize, Math.max(size, queueSize + queueSize / 4));
@@ -86,7 +90,7 @@ final class LookupWindow {
             lateWaitMillis = waitMillis;
         } else if (2 * queueSize <= lateQueueSize) {
             if (4 * waitMillis > 3 * lateWaitMillis) {
-                baseMillis = waitMillis - MAX_QUEUE_MILLIS / 2;
+                baseMillis = waitMillis - OWN_QUEUE_MILLIS / 2;
             }
             lateQueueSize = 0;
         }

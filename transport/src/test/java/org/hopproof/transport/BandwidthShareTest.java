@@ -35,7 +35,7 @@ class BandwidthShareTest {
         assertThat(flood.timelyCount).isGreaterThan((long) (0.9 * FLOOD_SECONDS * 2 * resultsPerSecond));
         assertThat(flood.missCount).isZero();
         IntSummaryStatistics answerCounts = simulation.summarizeAnswerCounts();
-        assertThat(answerCounts.getMin()).isGreaterThan((int) (0.6 * answerCounts.getAverage()));
+        assertThat(answerCounts.getMin()).isGreaterThan((int) (0.7 * answerCounts.getAverage()));
     }
 
     @ParameterizedTest

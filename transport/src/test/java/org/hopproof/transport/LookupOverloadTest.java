@@ -192,7 +192,7 @@ class LookupOverloadTest implements SealedAnswerSource.Listener {
         setRates(2_500, 2_500);
         runLoad(10_000, 60_000);
 
-        assertThat(answerMillis.getAverage()).isLessThan(LookupWindow.MAX_QUEUE_MILLIS + 2 * Timing.TIMER_MILLIS);
+        assertThat(answerMillis.getAverage()).isLessThan(1.5 * Timing.RETRY_MILLIS);
     }
 
     @Test
@@ -298,9 +298,7 @@ class LookupOverloadTest implements SealedAnswerSource.Listener {
         runLoad(10_000, 1_000);
 
         assertThat(missMillis.getCount()).isOne();
-        // It waits once at each relay, as long as any other lookup.
-        assertThat(missMillis.getMax())
-                .isLessThanOrEqualTo(2 * (LookupWindow.MAX_QUEUE_MILLIS + 2 * Timing.TIMER_MILLIS));
+        assertThat(missMillis.getMax()).isLessThanOrEqualTo(MAX_MISS_MILLIS);
     }
 
     @Test

@@ -3,7 +3,9 @@ package org.hopproof.transport;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import org.hopproof.net.KnownIssue;
 import org.hopproof.transport.LookupSimulation.Statistics;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -77,10 +79,9 @@ class LookupWindowTest {
         assertThat(loss).isLessThan(0.001);
     }
 
-    /** The last burst takes the relays 82 of the 90 ms, so the order of service alone decides which lookups are late. */
     @ParameterizedTest
-    @CsvSource({"100, 30, 0.001", "250, 5, 0.001", "250, 30, 0.001", "400, 5, 0.01"})
-    void coldBurstThatTheRelaysAnswerInTimeIsNotDeferred(int lookupsPerHost, int maxJitterMillis, double maxLoss)
+    @CsvSource({"100, 30", "250, 5", "250, 30"})
+    void coldBurstThatTheRelaysAnswerInTimeIsNotDeferred(int lookupsPerHost, int maxJitterMillis)
             throws IOException {
         double loss = measureLoss(110, 900, simulation -> {
             simulation.maxJitterMillis = maxJitterMillis;
@@ -88,7 +89,14 @@ class LookupWindowTest {
             return simulation.runLoad(1_500, 400);
         });
 
-        assertThat(loss).isLessThan(maxLoss);
+        assertThat(loss).isLessThan(0.001);
+    }
+
+    /** The burst takes the relays 82 of the 90 ms. Equal shares serve later lookups before the rest of it. */
+    @Test
+    @KnownIssue
+    void coldBurstThatOneQueueJustAnswersInTimeIsNotDeferred() throws IOException {
+        coldBurstThatTheRelaysAnswerInTimeIsNotDeferred(400, 5);
     }
 
     @ParameterizedTest

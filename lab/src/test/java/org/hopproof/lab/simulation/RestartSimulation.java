@@ -83,6 +83,36 @@ public final class RestartSimulation {
         }
     }
 
+    /** As {@link #measureLatencies}, with one host stopped, while the others and the relays repeatedly pause together. */
+    public static Map<String, Integer> measureGeneralPauses(int pauseMillis, Path directory) {
+        SeededRandom.seedCurrentThread(~SEED);
+        try {
+            return new RestartSimulation(directory).pauseMachines(pauseMillis);
+        } finally {
+            SeededRandom.clearCurrentThread();
+        }
+    }
+
+    private Map<String, Integer> pauseMachines(int pauseMillis) {
+        List<SimulatedMachine> machines = new ArrayList<>(hosts);
+        machines.addAll(relays);
+        machines.forEach(SimulatedMachine::startProcess);
+        simulator.advanceTime(STAGE_MILLIS);
+        // Its networks then have no standby that could answer for a host that is wrongly taken for dead.
+        Host stopped = hosts.get(0);
+        stopped.crashProcess();
+        machines.remove(stopped);
+        for (int offsetMillis = 1; offsetMillis <= QUESTION_INTERVAL_MILLIS; offsetMillis++) {
+            int startMillis = STAGE_MILLIS / 4 + offsetMillis;
+            simulator.scheduleAction(startMillis, () -> machines.forEach(machine -> machine.isPaused = true));
+            simulator.scheduleAction(
+                    startMillis + pauseMillis, () -> machines.forEach(machine -> machine.isPaused = false));
+            askNetworks(stopped, STAGE_MILLIS);
+        }
+        machines.forEach(SimulatedMachine::crashProcess);
+        return maxLatencies;
+    }
+
     private static int getAsn(int hostIndex) {
         return 1 + hostIndex;
     }

@@ -27,6 +27,7 @@ class TimingTest {
     // noticed.
     private static final int RELAY_PAUSE_MILLIS = 70;
     private static final int HOST_PAUSE_MILLIS = 140;
+    private static final int GENERAL_PAUSE_MILLIS = 800;
     private static final int STANDBY_PAUSE_MILLIS = 330;
 
     /** A bounce or a refusal, and a round trip to the standby. Each takes up to 12 ms through two relays. */
@@ -93,6 +94,22 @@ class TimingTest {
         assertThat(simulateReset(1, RELAY_PAUSE_MILLIS, 0)).containsKey("live_questions");
     }
 
+    @Test
+    void pauseOfAllMachinesFailsNoQuestion() throws Exception {
+        assertThat(simulateGeneralPauses()).containsOnlyKeys("answered");
+    }
+
+    @Test
+    void plantedSilenceAfterAPauseOfTheHostIsDetected() throws Exception {
+        mutateClass(
+                "transport",
+                "transport/EndpointLoop",
+                "Math.min(nowMillis - timerMillis, 2 * TIMER_MILLIS)",
+                "nowMillis - timerMillis");
+
+        assertThat(simulateGeneralPauses()).containsKey("unreachable");
+    }
+
     @ParameterizedTest
     @CsvSource({"true, " + FAILOVER_AFTER_RESET_MILLIS, "false, " + FAILOVER_AFTER_SILENCE_MILLIS})
     void everyQuestionIsAnsweredPromptlyInARollingRestart(boolean resetsConnections, int maxMillis) throws Exception {
@@ -145,6 +162,10 @@ class TimingTest {
     private Map<String, Integer> simulateRestarts(boolean resetsConnections, int pauseMillis)
             throws ReflectiveOperationException {
         return runSimulation(RestartSimulation.class, "measureLatencies", resetsConnections, pauseMillis, directory);
+    }
+
+    private Map<String, Integer> simulateGeneralPauses() throws ReflectiveOperationException {
+        return runSimulation(RestartSimulation.class, "measureGeneralPauses", GENERAL_PAUSE_MILLIS, directory);
     }
 
     @SuppressWarnings("unchecked")
