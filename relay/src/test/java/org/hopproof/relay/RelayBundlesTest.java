@@ -1,6 +1,5 @@
 package org.hopproof.relay;
 
-import java.util.stream.IntStream;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.hopproof.net.Polling.waitUntil;
 
@@ -13,6 +12,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.hopproof.log.directory.Commands;
 import org.hopproof.log.directory.HostRoute;
 import org.hopproof.net.Address;

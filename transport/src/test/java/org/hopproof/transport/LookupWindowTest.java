@@ -81,8 +81,7 @@ class LookupWindowTest {
 
     @ParameterizedTest
     @CsvSource({"100, 30", "250, 5", "250, 30"})
-    void coldBurstThatTheRelaysAnswerInTimeIsNotDeferred(int lookupsPerHost, int maxJitterMillis)
-            throws IOException {
+    void coldBurstThatTheRelaysAnswerInTimeIsNotDeferred(int lookupsPerHost, int maxJitterMillis) throws IOException {
         double loss = measureLoss(110, 900, simulation -> {
             simulation.maxJitterMillis = maxJitterMillis;
             simulation.offerBurst(lookupsPerHost);
