@@ -40,7 +40,7 @@ revocations, over a network that drops, delays and repeats. Half of the seeds al
 a ciphertext. Then the faults end, and the hosts must converge, take concurrent changes, and stop writing. Each command appends its id to
 a trace inside the record, which a sequential model replays. It does not run Raft, the client or the driver; `StateDriverTest` does.
 
-A seed takes about 0.07 s of one core. The last code ran seeds 20,000 to 25,999: no safety invariant broke, and two seeds fail, which the limits below
+A seed takes about 0.07 s of one core. The last code ran seeds 20,000 to 29,999: no invariant broke, and one seed does not converge, which the limits below
 explain. Earlier versions had 18,000 runs, with 383,000 commits in the largest run.
 
 To show that it can fail, each of these faults was planted by editing one statement. The build runs the same 100 seeds.
@@ -78,7 +78,7 @@ delivers one exactly then. No record's content ever shrank, and nothing judged a
 It found four faults in the code: the write id above; the periodic epoch that stayed due; a restored record in a smaller size class than the one that it
 replaced; and, in 3 of 12,000 seeds, a host that reported lost keys for good where it had a conflict. The other reports were faults of the checker: a delayed
 private write after a revocation leaves the root empty; a crashed host's delayed write can record its one unpaid charge past the limit; a write can undo
-its own earlier commands; and a command's cause lies in the directory that it was planned with.
+its own earlier commands; a resolution may commit an epoch; and a command's cause lies in the directory that it was planned with.
 
 ## Time to acknowledge a change
 
@@ -113,7 +113,6 @@ alone, but a sync in flight would then look like a rollback.
   close this, but names are never pruned.
 - If every replica loses a ciphertext, the hosts that have it see no difference, and so do not write it again. A host without a cache then waits for the next
   change or periodic epoch (seed 22,871). The fix is in the log: report the loss also to a reader that knows the hash.
-- The checker takes a record for a direct successor by the sum of its counters, which two resolutions can satisfy. Seed 23,978 fails for that reason.
 - A removed host, like a crashed one, can show one pending charge that is never paid.
 - A charge that is recorded after `guess_limit` became 0 empties the bucket.
 - The importer cannot tell that the committer's own disk lacks a change of customers, since the old log does not record those. A standby warns if its

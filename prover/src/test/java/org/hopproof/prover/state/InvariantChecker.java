@@ -292,6 +292,7 @@ final class InvariantChecker {
                     || previous.getKeys().getIsEpochDue()
                     // Later commands of the same write may have suspended the claim again.
                     || addsOperation(previous, state, "reset claim")
+                    || addsOperation(previous, state, "resolve")
                     || remainingMillis <= 0
                     || remainingMillis > 2 * EpochPlanner.MAX_REFRESH_MILLIS
                     // A record that restores a later one, or ends a conflict, lacks the directory's root.
