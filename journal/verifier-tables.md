@@ -112,6 +112,21 @@ So the 0.6 to 0.8 µs above are either spent by other changes, or were not gaine
 
 The last host had no cause of its own. The limit is still the hosts' computing.
 
+One profiled lab of each (20,000 networks, 2 hosts on 16 cores of a busy machine, three phases at 600,000/s) shows where the gain goes. Its shares are scaled to the hosts' measured time:
+
+| Hosts' µs a question | 0.4.0 | 0.5.0 so far |
+|---|---|---|
+| The verifier's bookkeeping | 4.4 | **3.9** |
+| Derive, decrypt, check | 2.1 | 1.6 |
+| Streams, transport, TLS, system calls | 2.8 | 2.9 |
+| Leaks, nearly all of it saving incidents | 0.3 | 0.5 |
+| Compilation and collection | 0.5 | 0.6 |
+| Sum, in the three phases | 10.4, 10.1, 10.2 | 9.6, 9.4, 9.8 |
+
+So in a lab the bookkeeping fell by an eighth, not by the harness's 30%, and other parts took about 0.4 µs back. With the stream server of 0.4.0 the sum was 9.8, 9.9 and 11.1, so the new one is not the cause.
+The remaining gain of 6% is within the spread of the runs at 40,000 networks. This does not explain why their lower rates cost more than before.
+Two rarely run methods still get 2.9% of the samples (`CacheMemory.recordUse`, `NetworkVerifier.addTableCount`); a profile of the machine code would show what runs there.
+
 ## Memory
 
 One of two event loops of a large router, in the harness: 17 full feeds and 2,983 sessions of 1,000 routes, which is 10,000,000 routes on this loop. The heap is measured after full collections.
