@@ -9,7 +9,7 @@ import java.util.function.LongBinaryOperator;
  * The time of all cores of one or more machines, other programs included.
  *
  * @param stolenMillis the time that a hypervisor withheld the cores
- * @param sentBytes on all interfaces but the loopback
+ * @param sentBytes on the busiest interface but the loopback; a sum would count tunnelled traffic again
  */
 public record MachineTimes(
         long userMillis, long kernelMillis, long diskMillis, long idleMillis, long stolenMillis, long sentBytes) {
@@ -31,7 +31,8 @@ public record MachineTimes(
                         .map(line -> line.strip().split("[: ]+", -1))
                         .filter(columns -> !columns[0].equals("lo"))
                         .mapToLong(columns -> Long.parseLong(columns[SENT_BYTES_COLUMN]))
-                        .sum());
+                        .max()
+                        .orElse(0));
     }
 
     /** Returns the milliseconds of a count of clock ticks in /proc. */
