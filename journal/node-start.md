@@ -13,7 +13,7 @@ A node was ready after 19 to 27 s, and later on 4 cores than on 2. Its warm-up r
 
 ## Design
 
-- **Below 8 cores the load has a fixed size:** 80,000 verdicts in bursts every 5 ms, one spike that exercises the queues and refusals, and then a low rate until the compiler is idle.
+- **Below 8 cores, and with up to 16 networks, the load has a fixed size:** 80,000 verdicts in bursts every 5 ms, one spike that exercises the queues and refusals, and then a low rate until the compiler is idle.
   It cannot stop, because HotSpot drops a queued method that has not run for 50 ms. It has fewer live questions, leaks, evictions and policy changes, and no single updates.
 - **The large inlining limits and low thresholds start at 8 cores,** not 4.
 - **With `CACHE_DIRECTORY`, the launcher keeps the JVM's cache:** class data on Java 17 to 24, the AOT cache from 25. A second JVM at the lowest priority writes it during the first start.
@@ -49,6 +49,23 @@ A time limit never gave true readiness. Higher C1 thresholds only moved the time
 
 Writing the cache when the node stops was rejected: it would add 5 to 20 s to the first restart. The start after an upgrade has no cache either way.
 The launcher does not look for a newer JDK, since JDK 25 without a cache was no faster.
+
+## The short warm-up cost hosts of many networks their first minute
+
+On 500 machines, hosts of 2 cores compiled for about 1.5 s in every phase of a mass reset, and their loops waited for a core 30 to 45% of the time. Their batches are small, so
+the code that runs once in a pass matters, and the short warm-up leaves it out. I had tested it only with one table at 300,000/s. A host of over 16 networks now has the thorough warm-up again.
+
+`bench mass-reset --networks 2000 --hosts 4 --duration 5 --rate 20000,60000` on 8 cores, one lab for each value. Cells are the sums of the four hosts.
+
+| | First phase: CPU s | Compilation s | Second phase: CPU s | Compilation s |
+|---|---|---|---|---|
+| 0.4.0 | 13.1 | 1.3 | 14.3 | 1.1 |
+| The short warm-up | 18.7 | 6.5 | 17.1 | 3.2 |
+| With single updates, in rounds of 0.5 s | 15.1, 13.7 | 3.0, 2.5 | 15.6, 14.5 | 1.6, 1.1 |
+| Also rounds of 1 s, each with new connections and a policy change (chosen) | 12.8, 12.6 | 2.4, 2.7 | 14.9, 14.7 | 1.2, 0.9 |
+
+The run on 500 machines was not repeated. A node of one network keeps the short warm-up, and so still compiles that code under its first traffic.
+On hosts of 8 cores the request queues were not a loss: 9.4 to 9.8 µs a question with them, and 9.8 to 11.1 with the earlier stream server, in one lab each.
 
 ## Next
 

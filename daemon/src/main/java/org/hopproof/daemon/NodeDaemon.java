@@ -96,6 +96,8 @@ public final class NodeDaemon implements Closeable {
         resources.push(host);
         if (host.getNodes().size() <= MAX_EARLY_WARM_UP_NETWORK_COUNT) {
             warmUp.start();
+        } else {
+            warmUp.makeThorough();
         }
         SharedSettings sharedSettings = new SharedSettings(settings.dataDirectory(), host.getClock());
         Enforcement enforcement = new Enforcement(sharedSettings, host.getClock());

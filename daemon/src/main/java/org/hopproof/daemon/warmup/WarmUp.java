@@ -29,7 +29,7 @@ import org.slf4j.LoggerFactory;
  * Has the JIT compiler compile the hot path before real traffic needs it, by loading a {@link PrivateFederation} until
  * the compiler is idle or the time is up. The host is not ready before that. A failure costs only the warm-up. Thread-safe.
  *
- * <p>On a large machine each round has new connections and a policy change, and the verifiers keep losing their cached answers. The rounds
+ * <p>In a thorough warm-up each round has new connections and a policy change, and the verifiers keep losing their cached answers. The rounds
  * share one federation, because starting one would take most of a small machine's time.
  */
 public final class WarmUp implements AutoCloseable {
@@ -40,7 +40,7 @@ public final class WarmUp implements AutoCloseable {
     private static final int NON_MEMBER_COUNT = 800;
     private static final int MIN_PRE_TOUCH_CORE_COUNT = 4;
     private static final int HTTP_UPDATE_COUNT = 200;
-    private static final long ROUND_NANOS = TimeUnit.MILLISECONDS.toNanos(IS_SMALL_MACHINE ? 500 : 1_000);
+    private static final long ROUND_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     /** The compiler's time in a round below which it is idle. On a small machine it includes the waits for a core. */
     private static final long IDLE_COMPILATION_MILLIS =
@@ -67,6 +67,7 @@ public final class WarmUp implements AutoCloseable {
     private long realRequestCount;
     private boolean isHostBusy;
     private volatile int preTouchedNetworkCount;
+    private volatile boolean isThorough = !IS_SMALL_MACHINE;
 
     /** The daemon's own {@code config} and {@code environment} keep the compiler's type profiles accurate. */
     public WarmUp(NodeConfig config, Environment environment) {
@@ -102,6 +103,14 @@ public final class WarmUp implements AutoCloseable {
         preTouchedNetworkCount =
                 Runtime.getRuntime().availableProcessors() < MIN_PRE_TOUCH_CORE_COUNT ? 0 : networkCount;
         return start();
+    }
+
+    /**
+     * Has a small machine too compile the code that runs once for each read, write or pass of an event loop. That takes twice
+     * as long, and matters to a host of many networks, whose batches are small. A running warm-up follows at once.
+     */
+    public void makeThorough() {
+        isThorough = true;
     }
 
     private void runLogged() {
@@ -167,12 +176,12 @@ public final class WarmUp implements AutoCloseable {
             throws IOException, InterruptedException {
         try (RouterWarmUp routers = new RouterWarmUp(host)) {
             routers.sendTables(tables);
-            if (!IS_SMALL_MACHINE || round == FIRST_FULL_ROUND) {
+            if (isThorough || round == FIRST_FULL_ROUND) {
                 load.reconnect();
                 Policy changed = WarmUpTopology.createChangedPolicy(round);
                 getNode(host, changed.asn()).getProver().setPolicy(changed);
             }
-            long stepNanos = Math.min(ROUND_NANOS, endNanos - System.nanoTime()) / STEPS_PER_ROUND;
+            long stepNanos = Math.min(getRoundNanos(), endNanos - System.nanoTime()) / STEPS_PER_ROUND;
             for (int step = 1;
                     step <= STEPS_PER_ROUND && !isHostBusy && !stopped.await(stepNanos, TimeUnit.NANOSECONDS);
                     step++) {
@@ -195,13 +204,17 @@ public final class WarmUp implements AutoCloseable {
      * A small machine compiles only the code that runs for each update. Once that has reached the compiler's thresholds, any
      * more load would take the cores from the compiler.
      */
-    private static WarmUpLoad.Pattern selectPattern(int step, long decidedCount) {
-        if (IS_SMALL_MACHINE) {
+    private WarmUpLoad.Pattern selectPattern(int step, long decidedCount) {
+        if (!isThorough) {
             return decidedCount < MIN_DECIDED_COUNT ? WarmUpLoad.Pattern.LARGE_BURSTS : WarmUpLoad.Pattern.LOW_RATE;
         }
         return step >= STEPS_PER_ROUND / 2 && step < STEPS_PER_ROUND
                 ? WarmUpLoad.Pattern.SINGLE_UPDATES
                 : WarmUpLoad.Pattern.MIXED_BURSTS;
+    }
+
+    private long getRoundNanos() {
+        return isThorough ? ROUND_NANOS : ROUND_NANOS / 2;
     }
 
     private void checkRealTraffic() {
