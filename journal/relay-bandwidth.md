@@ -57,7 +57,21 @@ Gone are the lookup timeout of 80 ms, the 32 results that counted as progress, a
 
 The rate in time rises with the load, probably because more of the offered paths are cached. The quiet hosts sent 510 updates in a run, too few to show 99.9%.
 Six hosts do not collapse the old code. Twelve on 100 Mbit/s did, in one run on a machine short of CPU: 1,283/s were in time of 20,000/s, after all of 12,000/s.
-**The goal's 48 hosts were not run**, for lack of a free machine, and neither was the final design with twelve. Only the simulation has that size.
+
+With 48 hosts, on a quiet machine of 32 cores (commit 9c5701d9, `--networks 8000 --hosts 48 --relay-mbits 200`, the same JVM option, seeds 1 and 3), no verdict was wrong and none `unreachable`. The old code was not run at that size.
+
+| Offered, updates/s | 22,000 | 30,000 | 36,000 | 108,000 | 360,000 |
+|---|---|---|---|---|---|
+| In time | All | 29,728; 29,786 | 33,426; 33,349 | 39,496; 39,548 | 52,266; 52,964 |
+| Quiet hosts, 4,000 updates a run | 100% | 100% | 100% | 100% | 100% |
+
+The windows cost nothing at full speed. On that machine, `mass-reset --networks 20000 --duration 3` ran with both windows made unlimited and as shipped, in turn, three times. Receipts were sent in both.
+In the first round the machine waited 83 s of CPU time for its hypervisor, and in the others under 3 s.
+
+| In time, % | 1,000,000/s | 1,500,000/s | 2,000,000/s |
+|---|---|---|---|
+| Unlimited | 100 | 96.5; 99.8; 99.6 | 71.3; 92.1; 92.6 |
+| As shipped | 100 | 97.9; 100; 100 | 89.9; 95.5; 97.0 |
 
 Single runs of the six hosts, at 25,000/s and 85,000/s, show each later change. The machine's load differed between them.
 
@@ -74,11 +88,11 @@ Single runs of the six hosts, at 25,000/s and 85,000/s, show each later change. 
 - A host's window is at least 4 on each link. With 1,000 links on relays of 60,000 results/s that alone queues 67 ms, and about 65% are in time. With relays of 180,000/s it was about 82%.
 - Live replies and bundles are outside the window. A flood of live questions is still limited only by the verifiers.
 - A host can gain up to five shares by delaying its receipts while the relay is idle.
-- Just at the capacity, 90% are in time.
+- Near the capacity only 90 to 93% are in time. The cause was not traced.
 - A cold burst that needs 82 of the 90 ms has 0.5% more late lookups than with one FIFO queue, because equal shares serve later lookups before its rest. It is a known issue with the old bound.
 
 ## Next
 
-First run `relay-overload` with 48 hosts, and `mass-reset` side by side: the window's cost at full speed, with a lock for each frame, is not measured.
+The window's effect on many machines is not measured by itself, nor is the cost of receipts and of the lock that each frame takes.
 The cost of a lookup is unchanged: the flat index at the relay, answers opened in the receive buffer, and the write interval of 4 ms were not begun.
 A lookup's prefix length fits beside its epoch; `LinkWindow` already charges bytes, and converts them to lookups by the link's mean result.
