@@ -30,7 +30,10 @@ The table of 290,000 routes follows at once, at 300,000/s, and no route missed i
 | 4 cores, `7a87507d` | 26.8, 25.0, 24.9 | 29, 38, 33 | 1.4, 1.4, 2.0 | 1,200 to 1,329 |
 | 4 cores, `bbfdec3f` | **7.5, 8.3, 8.0** | 38, 31, 50 | 2.1, 2.1, 2.2 | 680 to 755 |
 
-The price is 0.3 to 0.7 s more CPU time in the first table, where the code for TLS records and for leaks is still compiled. On 2 cores the goal is missed by a second. BGP and BMP tables were not timed after the shorter warm-up.
+The price is 0.3 to 0.7 s more CPU time in the first table, where the code for TLS records and for leaks is still compiled. On 2 cores the goal is missed by a second.
+
+Readiness holds at full size too. In one run with 40,000 networks on 2 cores, a table of 1,160,000 routes at 300,000/s followed at once and missed nothing. Stream, BMP and BGP were ready after 10.6, 12.6 and 10.5 s,
+and had a p99.9 of 91, 129 and 105 ms. BMP and BGP used both cores fully, so a slower machine has no margin.
 
 The trials below are single runs on 2 reserved cores of a machine with a load average of 50 to 100, where everything took about 1.5 times as long. The tables had 400,000 or 600,000 routes.
 
