@@ -90,3 +90,70 @@ The sampler starts with the first request for counters, so production never runs
 **Questions that one machine cannot answer.** Does the main job run at 100,000 networks, with hosts that no longer probe each other and relays that divide their links?
 Which resource ends it now? And does the rate hold past the capacity of two relays on a real network, where 0.4.0 fell to 14,800 updates/s?
 The layouts are the two above, so that the figures compare.
+
+### 100,000 networks on 500 machines
+
+Commit 32a2f3f0, with the machines, standbys and conditions of the first run. We asked for 500, to keep that layout. Each row is one run, and no verdict was wrong. One host did not finish
+planning its load in time, so 426 offered theirs. Half of the machines were ready after 75 s, 90% after 125 s and the last after 174 s; the last were relays, which each fetched 2,444 MB.
+The hypervisor withheld 9 to 15% of the time, against about 7% before.
+
+The limit is the relays' links: 70 × 1,765 Mbit/s ÷ (1.22 answers × 790 bytes) = **16,000,000 updates/s**. The hosts' cores would allow 350,000,000.
+
+| Updates/s | Least time, s | In 200 ms | p50, p99, p99.9 ms | Finished, ms: half, 90%, last | µs a question | The last 42 hosts had |
+|---|---|---|---|---|---|---|
+| 300,000 | 0.15 | 99.951% | 9.1, 50, 135 | 5,007, 5,018, 5,132 | 308 | 38: less CPU time |
+| 2,000,000 | 0.7 | 99.69% | 10, 82, 276 | 5,011, 5,028, 5,184 | 84 | 32: less CPU time |
+| 8,000,000 | 2.5 | 95.4% | 18, 264, 391 | 5,019, 5,037, 5,317 | 41 | 40: less CPU time |
+| 12,000,000 | 3.8 | 87.8% | 36, 270, 379 | 5,027, 5,107, 5,331 | 32 | 42: less CPU time |
+| 16,000,000 | 5.0 | 65.5%, or 10,450,000/s | 100, 301, 537 | 5,119, 5,216, 5,461 | 27 | 23: less CPU time |
+| 33,000,000 for 3 s; a load generator started 714 ms late | 6.2 | 24.0%, or 7,900,000/s | 126, 299, 528 | 3,197, 3,238, 3,561 | 30 | 21: less CPU time |
+| 2,000,000, while 5% of the hosts, 2 relays and the leader pause: other routers | 0.7 | 99.86% | 9.3, 65, 226 | 5,010, 5,025, 5,288 | 72 | 6: the fault; 30: less CPU time |
+| The paused hosts' routers | | 84.5% | 17, 774, 942 | | | |
+
+| Updates/s | Loops of | Computing | Sending | Disk | Waiting for: a core | Answers | A batch | Work | Machines: user, kernel, idle, stolen |
+|---|---|---|---|---|---|---|---|---|---|
+| 300,000 | Hosts | 6 | 3 | 0 | 6 | 32 | 1 | 52 | 16, 12, 58, 14 |
+| | Relays | 14 | 11 | 0 | 9 | | 15 | 52 | 11, 21, 50, 19 |
+| 8,000,000 | Hosts | 18 | 4 | 0 | **30** | 30 | 8 | 11 | 40, 19, 31, 10 |
+| | Relays | 29 | 18 | 0 | 13 | | 34 | 6 | 21, 29, 37, 14 |
+| 16,000,000 | Hosts | 28 | 5 | 0 | **45** | 8 | 4 | 11 | 55, 22, 14, 9 |
+| | Relays | 42 | 24 | 0 | 16 | | 8 | 10 | 27, 37, 26, 11 |
+
+**This is worse than 0.4.0's table:** only the lowest rate passed. The hosts' loops waited longer for a core than they ran, and each host compiled for about 1.5 s in every fast phase.
+The two runs differ in machines, size and build, so we compared the builds on one small set of machines.
+
+### Side by side, at the same load for each host
+
+48 hosts, 8 relays and 3 replicas; 40,000 networks, no standbys. 900,000/s is the load of 8,000,000/s above. The builds alternated. Cells are the share in 200 ms, in percent.
+
+| Build | 225,000/s | 900,000/s | 1,350,000/s | 1,800,000/s | Hosts' µs a question at 900,000/s | Hosts' compilation in the first phase, s |
+|---|---|---|---|---|---|---|
+| 0.4.0, three runs | 99.99, 99.83, 99.98 | 99.4, 99.1, 98.9 | 95.4, 96.5, 95.0 | 87.7, 80.0*, 73.4* | 26.1, 26.2, 26.7 | 14, 20, 19 |
+| 32a2f3f0, one run | 99.98 | 98.2 | 94.4 | 84.1 | 32.6 | 86 |
+| 3973c090, two runs | 99.99, 99.997 | 99.5, 99.4 | 96.4, 93.1 | 89.4*, 86.1 | 27.6, 28.5 | 35, 38 |
+
+\* A load generator started late.
+
+So part of the loss was a regression: the [shorter warm-up](node-start.md) left code uncompiled, which 3973c090 fixes for hosts of many networks. Part was the machines, on which 0.4.0 also misses
+the load that it passed before. With the fix the builds are level within the spread, and the new one still uses about 6% more CPU time on hosts of 2 cores. The run on 500 machines was not repeated.
+
+`transit-failure` at 500,000/s on those 59 machines, with 3973c090, decided 99.999% of 4,999,854 loaded routes in time, and all 988,328 updates of the failure.
+
+### Two relays as the limit
+
+The same 48 hosts on 2 relays; one run each. Cells are updates a second in time. The load generators started late at the highest rate.
+
+| Offered | 200,000 | 300,000 | 600,000 | 1,200,000 | 3,000,000 |
+|---|---|---|---|---|---|
+| 0.4.0 | 193,600 | 189,100 | 12,400 | 1,200 | 2,200 |
+| 32a2f3f0 | 185,800 | 233,000 | 190,800 | **250,800** | **188,800** |
+
+The collapse is gone, and no update was `unreachable`, against up to 1,000,000 in a phase. Neither build passed 200,000/s here.
+
+### What follows
+
+- **Hosts of 2 cores are busy with fixed costs, not with questions.** At 8,000,000/s their loops ran for 22% of the time while the machines were 58% busy. The tunnels, the load generator and the compiler take the rest, and the loops queue behind them.
+- **The tail is still starved hosts.** Only a repetition at the standby can hide them.
+- **At low rates a loop awaits answers for a third of its time,** with a median of 9 ms over a round trip of 2 ms. That has not been traced.
+- **The shorter answer is the next step for both limits:** it halves the relays' bytes, and the hosts' TLS and copies.
+- A wrong guess in the table itself: it summed all interfaces, and so counted tunnelled bytes three times. It now takes the busiest one. The least times above are computed from the questions.
