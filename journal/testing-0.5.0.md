@@ -1,7 +1,7 @@
 # Independent tests of 0.5.0
 
 A model that wrote none of the code ran real processes while the changes landed, from 08bc4fa5 to 510e2da1. The machine had load averages of 50 to 195 on 32 cores, and the JVMs
-ran without the optimizing compiler. So **nothing here says anything about latency.** The routers were BIRD 2, FRR 8 and GoBGP, in network namespaces. The scripts were throwaway code.
+ran without the optimizing compiler. So **only the section on a quieter machine says anything about latency.** The routers were BIRD 2, FRR 8 and GoBGP, in network namespaces. The scripts were throwaway code.
 
 ## What broke
 
@@ -16,7 +16,20 @@ ran without the optimizing compiler. So **nothing here says anything about laten
 | `promises/run-local`: one host of a network with three had 4 spent guesses and no charged subject at its first read, before any fault | **Open,** and without a test. It was seen once, and refuses more, not less. An unconfirmed guess: `Limiter.applyMissedShare` forfeits a share while the third host joins |
 
 That run of `bench faults` also failed its check of progress: at 4,000 updates/s, no second of the last 90 had every update decided. The misses were late results and timeouts, which the load
-of the machine may explain. **So no run with standbys has passed.** The promise check missed 99.9% in two periods of 3 s (99.84% and 99.897%), while its own recorder stalled for 120 ms.
+of the machine may explain. The promise check missed 99.9% in two periods of 3 s (99.84% and 99.897%), while its own recorder stalled for 120 ms.
+
+## On a quieter machine
+
+At 3e561086, each on 8 cores of its own, with default JVM options:
+
+| Run | Result |
+|---|---|
+| `bench faults --standbys 1 --rate 20000`, with deadlines, without hosts' `clock_step` and `log_partition` | Passed: 58 faults, 6,875,900 results |
+| `promises/run-local`, twice | No violation of safety, and the spent charge did not recur. **Both failed availability,** in 4 and 7 periods |
+
+The periods with restarts had 88% to 100% in time in the first run, and 70% to 97% in the second; the misses were late results. After the reboot of all machines they had 94% and 77%.
+The 24 JVMs share the cores, so a restarted one's warm-up may starve the others. **Whether that is a regression is unknown.** The same check against 0.4.0 gave no comparison: its recorder got
+almost no results and did not end, for a cause that was not examined.
 
 ## What held
 
@@ -54,10 +67,10 @@ A subject has one leaf as long as shape, leaf count and index come from the log.
 | `HostileRelayTest` | It accepts `timeout` beside `unreachable` |
 | `HttpLeakTest` | A bound of 2 s is retried until one request meets it |
 
-The deleted tests of mixed releases were not reviewed.
+The first four were then restored (read, not run): the largest burst keeps 0.1% as an expected failure. The deleted tests of mixed releases were not reviewed.
 
 ## Next
 
-1. Give the lab's checker automatic epochs, and run `bench faults --standbys 1` with deadlines on a quiet machine.
+1. Run `promises/run-local` on 32 idle cores, beside 0.4.0's own copy of it. Give the lab's checker automatic epochs.
 2. Find the spent charge: join a third host many times, and read each budget.
 3. Not tried: BIRD 3, FRR 10, OpenBGPD, a table large enough to need the stale mark, the relays' fair shares under a bandwidth cap, and replacing a relay when more than two are listed.
