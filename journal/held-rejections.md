@@ -59,7 +59,7 @@ Both versions kept that session, so this table does not need the mark. Only `Hel
 Holds are in memory, and end with the session or the process.
 
 A host with a standby lists no leaks while the log is stale, because it cannot tell whether the credential was replaced, and a listing names neighbors and their attestations.
-A tester found that this hides the held routes. It stays: `status` and the metrics count them, and the router lists them by community. `release` is served, since it discloses one count
+Another model found that this hides the held routes. It stays: `status` and the metrics count them, and the router lists them by community. `release` is served, since it discloses one count
 and only restores the behavior of 0.4.0. A credential that is local to the host, for a command line beside it, would allow the listing.
 
 **Tests:** `HeldLeakTest`, `HeldRejectionTest`, `HttpLeakTest`, and `NodeFaultTest` on BIRD and FRR with two nodes.
