@@ -77,13 +77,6 @@ abstract class StandbyTestBase extends ProverTestBase {
         diskWithoutStandby = copyDisk(first);
         logWithoutStandby = fixture.log.getDirectory();
         second = addStandby();
-        // The committer excludes a standby that it called before that listened, and may not have appended this yet.
-        // The read barrier merges a copy on the committer's thread, and so follows that append.
-        waitUntil(() -> first.group
-                .getReadBarrier()
-                .awaitCurrent(first.getProver(1))
-                .handle((hosts, failure) -> failure == null)
-                .join());
         waitUntilReplicated();
     }
 
@@ -121,10 +114,22 @@ abstract class StandbyTestBase extends ProverTestBase {
 
     TestHost addStandby() throws IOException {
         TestHost standby = createStandby();
+        waitUntilJoined(standby);
+        // The committer excludes a standby that it called before that listened, and may not have appended this yet.
+        // The read barrier merges a copy on the committer's thread, and so follows that append.
+        waitUntil(() -> first.group
+                .getReadBarrier()
+                .awaitCurrent(first.getProver(1))
+                .handle((hosts, failure) -> failure == null)
+                .join());
+        waitUntilJoined(standby);
+        return standby;
+    }
+
+    private void waitUntilJoined(TestHost standby) {
         waitUntil(
                 () -> first.getProver(1).getHosts().stream().allMatch(host -> host.isReachable() && host.isCurrent()));
         waitUntilInSync(standby);
-        return standby;
     }
 
     /** Like {@link #addStandby}, but does not wait for the other standbys. */
