@@ -44,13 +44,24 @@ public final class Database implements Closeable {
 
     /** Opens {@code file}, which must exist. SQLite gives the rollback journal the mode of the file. */
     public Database(Path file) throws IOException {
+        this(file, true);
+    }
+
+    /** Opens {@code file} in the journal mode that it has, so that another process may be writing to it. */
+    public static Database openReader(Path file) throws IOException {
+        return new Database(file, false);
+    }
+
+    private Database(Path file, boolean setsJournalMode) throws IOException {
         this.file = file;
         SqliteLibrary.load();
         SQLiteConfig config = new SQLiteConfig();
         config.resetOpenMode(SQLiteOpenMode.CREATE);
         config.setBusyTimeout(BUSY_TIMEOUT_MILLIS);
-        // TRUNCATE syncs the journal when it commits; DELETE would need synchronous=EXTRA to survive a power loss.
-        config.setJournalMode(SQLiteConfig.JournalMode.TRUNCATE);
+        if (setsJournalMode) {
+            // TRUNCATE syncs the journal when it commits; DELETE would need synchronous=EXTRA to survive a power loss.
+            config.setJournalMode(SQLiteConfig.JournalMode.TRUNCATE);
+        }
         config.setSynchronous(SQLiteConfig.SynchronousMode.FULL);
         config.setPragma(SQLiteConfig.Pragma.SECURE_DELETE, "true");
         try {

@@ -16,6 +16,7 @@ import org.hopproof.core.policy.Policy;
 import org.hopproof.log.directory.Directory;
 import org.hopproof.log.directory.NetworkKeys;
 import org.hopproof.net.Fingerprint;
+import org.hopproof.net.HostRecord;
 import org.hopproof.prover.budget.BudgetSettings;
 import org.hopproof.prover.budget.BudgetState;
 import org.hopproof.prover.state.AccessChanges;
@@ -147,7 +148,7 @@ public final class NetworkImport implements NetworkOrigin {
                 && committerIndex >= 0
                 && committerIndex != directory.findHostIndex(localHost)) {
             throw new BadInputException("host " + directory.getHostFingerprint(committerIndex)
-                    + " has made the last change and must be upgraded first; if it is gone, import this host's data");
+                    + " has made the last change and must be upgraded first; if it is gone, stop this node and run 'hopproof standby import'");
         }
         long sequence = directory.getSecuritySequence(index);
         OldSecrets pending = network.pendingSecrets();
@@ -157,13 +158,13 @@ public final class NetworkImport implements NetworkOrigin {
                 && requests.stream().noneMatch(request -> request.citesSequence(sequence))) {
             throw new BadInputException(
                     "the log records a change of credentials, tokens, blocks or limits that this host's"
-                            + " data lacks; import a standby's data or a newer backup, or run 'hopproof rotate all'");
+                            + " data lacks; import a standby's data or a newer backup, or stop this node and run 'hopproof rotate all'");
         }
         List<Fingerprint> bound = States.listBoundHosts(directory, asn());
         List<Fingerprint> hosts = selectHosts(bound, secrets, requests);
         NetworkState state = addPolicy(convertSecrets(secrets), BudgetState.decode(secrets.budgetState()), directory);
         List<Fingerprint> payers =
-                !secrets.hosts().isEmpty() && secrets.hosts().containsAll(bound) ? secrets.hosts() : bound;
+                !secrets.listHosts().isEmpty() && secrets.listHosts().containsAll(bound) ? secrets.listHosts() : bound;
         long resetMillis = Stream.of(secrets, network.secrets())
                 .mapToLong(version -> BudgetState.decode(version.budgetState()).getResetMillis())
                 .reduce(0, Math::max);
@@ -181,12 +182,15 @@ public final class NetworkImport implements NetworkOrigin {
         for (Fingerprint host : awaitedHosts) {
             state = HostChanges.putWriter(state, createEnrollmentEntry(host));
         }
+        for (HostRecord host : secrets.hostRecords()) {
+            state = HostChanges.putAddress(state, host.fingerprint(), host.address().toString());
+        }
         // A host that was ever removed or replaced knows the keys from which this one derives.
         if (directory.getBindingCount(index) == bound.size() && hosts.containsAll(bound)) {
             state = HostChanges.deriveRecoveryKey(state);
         } else {
             addWarning(
-                    "earlier backups cannot restore this network, because it has had other hosts; create a recovery key");
+                    "earlier backups cannot restore this network, because it has had other hosts; run 'hopproof recovery-key create'");
         }
         state = state.toBuilder()
                 .setSecuritySequence(sequence)
@@ -199,14 +203,14 @@ public final class NetworkImport implements NetworkOrigin {
     }
 
     private List<Fingerprint> selectHosts(List<Fingerprint> bound, OldSecrets secrets, List<OldRequest> requests) {
-        List<Fingerprint> hosts = new ArrayList<>(secrets.hosts());
+        List<Fingerprint> hosts = new ArrayList<>(secrets.listHosts());
         hosts.retainAll(authority != Authority.MOVE && bound.contains(localHost) ? bound : List.of());
         for (OldRequest request : requests) {
             hosts.removeIf(host -> request.kind() == OldRequest.Kind.REVOKE_ALL
                     || (request.kind() == OldRequest.Kind.REMOVE_HOST
                             && host.equals(Fingerprint.fromBytes(request.value()))));
         }
-        if (!bound.containsAll(secrets.hosts())
+        if (!bound.containsAll(secrets.listHosts())
                 || requests.stream().anyMatch(request -> request.kind() == OldRequest.Kind.ADD_HOSTS)) {
             addWarning("an invitation that no host has used ends with the upgrade; run 'hopproof standby add' again");
         }

@@ -27,8 +27,8 @@ import org.jspecify.annotations.Nullable;
 public final class OldHost {
     public static final String STORE_NAME = "node.db";
 
-    private static final String LEDGER_DIRECTORY = "ledger";
-    private static final String UNFINISHED_RESTORE_NAME = "unfinished-restore";
+    static final String LEDGER_DIRECTORY = "ledger";
+    static final String UNFINISHED_RESTORE_NAME = "unfinished-restore";
     private static final int LAST_STORE_VERSION = 4;
 
     /** The ledger file with one network's account from another host: a CRC-32C, that host's fingerprint and an export. */
@@ -85,7 +85,7 @@ public final class OldHost {
     public static OldHost load(Path dataDirectory, Fingerprint fingerprint) throws IOException {
         if (Files.exists(dataDirectory.resolve(UNFINISHED_RESTORE_NAME))) {
             throw new BadInputException(
-                    "a restore into " + dataDirectory + " has not finished; restore the backup again");
+                    "a restore into " + dataDirectory + " has not finished; repeat it with 'hopproof restore --replace'");
         }
         Map<String, byte[]> ledgerFiles = new HashMap<>();
         if (Files.isDirectory(dataDirectory.resolve(LEDGER_DIRECTORY))) {

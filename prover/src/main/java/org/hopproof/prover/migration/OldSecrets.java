@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param requestMillis the time of the latest queued request that version 0.3.0 or earlier has applied
  * @param requestIds the queued requests that version 0.4.0 has applied
  * @param nextKeys the keys of a rotation that is not finished
- * @param hosts in the order of their shares of the budget; empty without a standby
+ * @param hostRecords in the order of their shares of the budget; empty without a standby
  */
 record OldSecrets(
         long sequence,
@@ -28,7 +28,7 @@ record OldSecrets(
         byte[] routerHash,
         byte[] operatorHash,
         byte[] budgetState,
-        List<Fingerprint> hosts) {
+        List<HostRecord> hostRecords) {
     private static final int MAX_MOVE_COUNT = 16;
 
     static OldSecrets readFrom(ByteBuf input) {
@@ -41,7 +41,11 @@ record OldSecrets(
                 Binary.readBytes(input),
                 Binary.readBytes(input),
                 Binary.readBytes(input),
-                Binary.readList(input, host -> HostRecord.readFrom(host).fingerprint()));
+                Binary.readList(input, HostRecord::readFrom));
+    }
+
+    List<Fingerprint> listHosts() {
+        return hostRecords.stream().map(HostRecord::fingerprint).toList();
     }
 
     static NetworkKeys readKeys(ByteBuf input) {
@@ -51,7 +55,7 @@ record OldSecrets(
     OldSecrets readRequestIds(ByteBuf input) {
         List<Long> ids = Binary.readList(input, ByteBuf::readLong);
         return new OldSecrets(
-                sequence, requestMillis, ids, keys, nextKeys, routerHash, operatorHash, budgetState, hosts);
+                sequence, requestMillis, ids, keys, nextKeys, routerHash, operatorHash, budgetState, hostRecords);
     }
 
     /** Returns whether {@code loggedSequence} shows a change that these secrets lack. A move only emptied the hosts. */

@@ -1,5 +1,8 @@
 package org.hopproof.prover.state;
 
+import static org.assertj.core.api.Assertions.entry;
+
+import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -10,6 +13,7 @@ import org.hopproof.net.Fingerprint;
 import org.hopproof.prover.state.proto.NetworkState;
 import org.hopproof.prover.state.proto.Writer;
 import org.hopproof.prover.state.proto.Writer.Role;
+import org.jspecify.annotations.Nullable;
 
 /** The changes of a record's writers. A listed host binds itself in the directory when it first runs. */
 public final class HostChanges {
@@ -24,7 +28,9 @@ public final class HostChanges {
     public static Change replaceHost(Fingerprint replaced, WriterKey host) {
         return Change.of((state, context) -> {
             checkIsHost(state, replaced);
-            return putHost(state, host, writer -> States.getFingerprint(writer).equals(replaced));
+            String address = findAddress(state, replaced);
+            NetworkState updated = putHost(state, host, writer -> States.getFingerprint(writer).equals(replaced));
+            return address == null ? updated : putAddress(updated, host.getFingerprint(), address);
         });
     }
 
@@ -55,6 +61,21 @@ public final class HostChanges {
             }
             return putRecoveryKey(state, key.toWriter(Role.RECOVERY));
         });
+    }
+
+    /** Names {@code host} by {@code address}, if the record lists it. */
+    public static NetworkState putAddress(NetworkState state, Fingerprint host, String address) {
+        return States.listHosts(state).contains(host)
+                ? state.toBuilder().putHostAddresses(getAddressKey(host), address).build()
+                : state;
+    }
+
+    public static @Nullable String findAddress(NetworkState state, Fingerprint host) {
+        return state.getHostAddressesMap().get(getAddressKey(host));
+    }
+
+    private static long getAddressKey(Fingerprint host) {
+        return ByteBuffer.wrap(host.toBytes()).getLong();
     }
 
     /** Returns {@code state} with the recovery key that its current keys determine. */
@@ -105,7 +126,11 @@ public final class HostChanges {
     private static NetworkState replaceWriters(NetworkState state, Predicate<Writer> isRemoved, Stream<Writer> added) {
         List<Writer> writers = Stream.concat(state.getWritersList().stream().filter(isRemoved.negate()), added)
                 .toList();
-        return state.toBuilder().clearWriters().addAllWriters(writers).build();
+        NetworkState.Builder updated = state.toBuilder().clearWriters().addAllWriters(writers);
+        state.getWritersList().stream()
+                .filter(isRemoved)
+                .forEach(writer -> updated.removeHostAddresses(getAddressKey(States.getFingerprint(writer))));
+        return updated.build();
     }
 
     private static void checkIsHost(NetworkState state, Fingerprint host) {

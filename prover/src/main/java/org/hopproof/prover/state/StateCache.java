@@ -1,5 +1,7 @@
 package org.hopproof.prover.state;
 
+import static org.assertj.core.api.Assertions.entry;
+
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -83,6 +85,24 @@ public final class StateCache implements Closeable {
         }
     }
 
+    /** Returns the cached ciphertexts by ASN, and changes nothing. A node may be running. */
+    public static Map<Integer, byte[]> readCiphertexts(Path dataDirectory) throws IOException {
+        Path file = dataDirectory.resolve(FILE_NAME);
+        if (!Files.exists(file)) {
+            return Map.of();
+        }
+        try (Database reader = Database.openReader(file)) {
+            return reader.readPragma("user_version") == 0
+                    ? Map.of()
+                    : reader
+                            .queryRows(
+                                    "SELECT asn, ciphertext FROM records",
+                                    row -> Map.entry((int) row.getLong(1), row.getBytes(2)))
+                            .stream()
+                            .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue));
+        }
+    }
+
     private static StateCache openFile(Path file, Clock clock) throws IOException {
         if (!Files.exists(file)) {
             DurableFiles.writeSecret(file, new byte[0]);
@@ -137,7 +157,7 @@ public final class StateCache implements Closeable {
     }
 
     /** Saves {@code ciphertexts}, by ASN, and the uptime in one durable transaction. */
-    void saveRecords(Map<Integer, byte[]> ciphertexts) throws IOException {
+    public void saveRecords(Map<Integer, byte[]> ciphertexts) throws IOException {
         long uptimeMillis = TimeUnit.NANOSECONDS.toMillis(clock.getMonotonicNanos() - originNanos);
         database.runTransaction(() -> {
             database.executeStatement("UPDATE uptime SET millis = " + uptimeMillis);

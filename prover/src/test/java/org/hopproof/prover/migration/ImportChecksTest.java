@@ -2,6 +2,7 @@ package org.hopproof.prover.migration;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.entry;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
@@ -34,6 +35,7 @@ import org.hopproof.prover.state.proto.ExemptionRule;
 import org.hopproof.prover.state.proto.NetworkState;
 import org.hopproof.prover.state.proto.Writer;
 import org.hopproof.prover.store.Access;
+import org.hopproof.prover.store.BackupFile;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -287,13 +289,13 @@ class ImportChecksTest {
     void damagedFilesAreRefusedWithTheCause() throws Exception {
         unpackRelease();
         Path backup = directory.resolve("as64501.backup");
-        assertThatThrownBy(() -> OldBackup.load(backup, () -> "wrong"))
+        assertThatThrownBy(() -> BackupFile.load(backup, () -> "wrong"))
                 .isInstanceOf(BadInputException.class)
                 .hasMessageContaining("passphrase");
         byte[] bytes = Files.readAllBytes(backup);
         Files.write(backup, Arrays.copyOf(bytes, bytes.length - 1));
-        assertThatThrownBy(() -> OldBackup.load(backup, () -> "")).hasMessageContaining("truncated or corrupt");
-        assertThatThrownBy(() -> OldBackup.load(directory.resolve("tokens.json"), () -> ""))
+        assertThatThrownBy(() -> BackupFile.load(backup, () -> "")).hasMessageContaining("truncated or corrupt");
+        assertThatThrownBy(() -> BackupFile.load(directory.resolve("tokens.json"), () -> ""))
                 .hasMessageContaining("not a hopproof backup");
 
         try (Database store = new Database(directory.resolve("as64501/data/node.db"))) {

@@ -17,6 +17,7 @@ import org.hopproof.prover.budget.BudgetSettings;
 import org.hopproof.prover.state.NetworkOrigin;
 import org.hopproof.prover.state.SteppedWriter;
 import org.hopproof.prover.state.WriterKey;
+import org.hopproof.prover.store.BackupFile;
 
 /** The unpacked files of a federation that a release has run, with its directory in a log without registers. */
 final class OldFederation {
@@ -64,13 +65,13 @@ final class OldFederation {
 
     /** Returns the import at the host with {@code key} of a backup that {@code host} has written. */
     NetworkImport loadBackup(String fileName, String host, WriterKey key) throws IOException {
-        return OldBackup.load(
+        return OldBackup.decode(BackupFile.load(
                         directory.resolve(fileName),
                         () -> Files.readString(directory.resolve(host + "/backup.passphrase"))
                                 .strip())
                 .host()
                 .listImports(key.getFingerprint(), BudgetSettings.DEFAULT)
-                .get(0);
+                .get(0));
     }
 
     SteppedWriter startHost(String host) throws IOException {
