@@ -34,7 +34,7 @@ groups:
           description: Run "hopproof budget show" to see which queriers spent it.
 
       - alert: HopproofBudgetRefusing
-        expr: hopproof_budgets{state=~"exhausted|ledger_lost|ledger_failed|checkpoint_overdue"} > 0
+        expr: hopproof_budgets{state!~"open|near_limit|tokens_only"} > 0
         labels: {severity: critical}
         annotations:
           summary: "A privacy budget on {{ $labels.instance }} is in state {{ $labels.state }}"
@@ -144,21 +144,13 @@ groups:
           summary: "A BMP session of {{ $labels.instance }} has carried no route that can be verified"
           description: The node reports none of that router's leaks. "hopproof status" names the router and what it sends.
 
-      - alert: HopproofStandbyDown
-        expr: hopproof_partner_up == 0
-        for: 1m
-        labels: {severity: critical}
-        annotations:
-          summary: "{{ $labels.instance }} cannot reach its network's other host {{ $labels.partner }}"
-          description: The network may not survive the loss of another host. Start that host, or run "hopproof standby remove".
-
-      - alert: HopproofChangeNotReplicated
-        expr: hopproof_unreplicated_networks > 0
+      - alert: HopproofCacheFailed
+        expr: hopproof_cache_failed == 1
         for: 2m
         labels: {severity: warning}
         annotations:
-          summary: "A change on {{ $labels.instance }} has not reached all of its network's hosts"
-          description: A host that lacks the change cannot answer for the network. Run "hopproof status".
+          summary: "{{ $labels.instance }} cannot save its records"
+          description: It serves, but could not restore a change that a forced recovery of the log loses. Check the disk of its data directory.
 
       - alert: HopproofRelayUnreachable
         expr: hopproof_connected_relays < hopproof_configured_relays

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
 import org.hopproof.cli.operator.BudgetCommand;
+import org.hopproof.cli.operator.ConflictCommand;
 import org.hopproof.cli.operator.EnforcementCommand;
 import org.hopproof.cli.operator.EventsCommand;
 import org.hopproof.cli.operator.IncidentsCommand;
@@ -36,6 +37,7 @@ public final class Main {
             TokensCommand.class,
             SealingCommand.class,
             EnforcementCommand.class,
+            ConflictCommand.class,
             StatusCommand.class,
             RoutesCommand.class,
             IncidentsCommand.class,
@@ -46,6 +48,7 @@ public final class Main {
             org.hopproof.cli.member.MoveCommand.class,
             org.hopproof.cli.member.RotateCommand.class,
             org.hopproof.cli.member.StandbyCommand.class,
+            org.hopproof.cli.member.RecoveryKeyCommand.class,
             CommandLine.HelpCommand.class,
             org.hopproof.cli.verify.VerifyCommand.class,
             org.hopproof.cli.node.NodeCommand.class,

@@ -37,8 +37,12 @@ public final class BudgetCommand {
     }
 
     @Command(name = "show", description = "Prints the limits, what is spent and by whom.")
-    void showBudget(@Mixin RequestOptions options) throws IOException {
-        sendRequest(options, HttpMethod.GET, "budget", null);
+    void showBudget(@Mixin RequestOptions options, @Mixin OutdatedOption outdated) throws IOException {
+        BudgetReport report = options.target.readResource(outdated.appendTo("budget"), BudgetReport.class);
+        printReport(options, report);
+        if (!options.isJson && !outdated.isAllowed() && !report.queriers().isEmpty()) {
+            printAdvice(report, options.target.readResource("policy/suggestion", JsonNode.class), spec.commandLine().getOut());
+        }
     }
 
     @Command(name = "reset", description = "Refills the limits and forgets disclosures. Blocks and paid subjects stay.")
@@ -62,6 +66,7 @@ public final class BudgetCommand {
     void setLimits(
             @Mixin RequestOptions options,
             @Mixin BudgetLimitOptions settings,
+ @Mixin ForceOption force,
             @Option(names = "--from-config", description = "Returns to the settings of the node's configuration file.")
                     boolean isFromConfig)
             throws IOException {
@@ -69,7 +74,7 @@ public final class BudgetCommand {
             throw new BadInputException("give either --from-config or at least one limit, such as --guess-limit 0");
         }
         if (isFromConfig) {
-            sendRequest(options, HttpMethod.DELETE, "budget/settings", null);
+            sendRequest(options, HttpMethod.DELETE, force.appendTo("budget/settings"), null);
             return;
         }
         if (settings.hasRemovedSetting()) {
@@ -77,28 +82,12 @@ public final class BudgetCommand {
         }
         ApiClient client = options.target.createClient();
         BudgetSettings current = client.get("budget", BudgetReport.class).settings();
-        sendRequest(options, HttpMethod.PUT, "budget/settings", settings.applyTo(current));
+        sendRequest(options, HttpMethod.PUT, force.appendTo("budget/settings"), settings.applyTo(current));
     }
 
     private void sendRequest(RequestOptions options, HttpMethod method, String path, @Nullable Object body)
             throws IOException {
-        BudgetReport report;
-        if (method.equals(HttpMethod.GET)) {
-            report = options.target.readResource(path, BudgetReport.class);
-        } else {
-            ApiClient client = options.target.createClient();
-            report = client.send(method, path, body, BudgetReport.class);
-            ReplicationWarning.printIfNotReplicated(client, spec.commandLine().getErr());
-        }
-        PrintWriter output = spec.commandLine().getOut();
-        if (options.isJson) {
-            output.println(report.toJson());
-        } else {
-            printReport(report, output);
-            if (method.equals(HttpMethod.GET) && !report.queriers().isEmpty()) {
-                printAdvice(report, options.target.readResource("policy/suggestion", JsonNode.class), output);
-            }
-        }
+        printReport(options, options.target.createClient().send(method, path, body, BudgetReport.class));
     }
 
     /** Honest verifiers are charged for each neighbor that the policy lacks, so a charge alone is no reason for a block. */
@@ -122,11 +111,16 @@ public final class BudgetCommand {
                 + " forged one. A block makes all of its routes through this network unknown.");
     }
 
-    private static void printReport(BudgetReport report, PrintWriter output) {
+    private void printReport(RequestOptions options, BudgetReport report) {
+        PrintWriter output = spec.commandLine().getOut();
+        if (options.isJson) {
+            output.println(report.toJson());
+            return;
+        }
         BudgetSettings settings = report.settings();
         output.println("Privacy budget of AS" + report.asn() + ": " + describeStatus(report));
         output.printf(
-                "  guesses spent      %d of %d on this host (each charge counts 4; guess_limit %d, querier_guess_limit %d)%n",
+                "  guesses spent      %d of %d (each charge counts 4; guess_limit %d, querier_guess_limit %d)%n",
                 report.spentGuessCount(),
                 report.effectiveGuessLimit(),
                 settings.guessLimit(),
@@ -152,9 +146,6 @@ public final class BudgetCommand {
             case EXHAUSTED ->
                 "exhausted; add the subjects below that are neighbors to the policy, then run 'hopproof budget reset'";
             case TOKENS_ONLY -> "only questions with a token are answered";
-            case LEDGER_LOST ->
-                "counted as spent, because its ledger is missing or rolled back; run 'hopproof budget reset'";
-            case LEDGER_FAILED -> "its ledger cannot be written; check the node's disk";
             case CHECKPOINT_OVERDUE -> "only questions with a token are answered until the log acknowledges a charge";
         };
     }

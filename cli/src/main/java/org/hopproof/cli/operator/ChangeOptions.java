@@ -1,6 +1,7 @@
 package org.hopproof.cli.operator;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.netty.handler.codec.http.HttpMethod;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.util.stream.Collectors;
@@ -8,6 +9,7 @@ import org.hopproof.cli.TargetOptions;
 import org.hopproof.formats.text.PolicyChange;
 import org.hopproof.formats.text.PolicyList;
 import org.hopproof.http.api.ApiException;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
@@ -30,8 +32,14 @@ final class ChangeOptions {
     @Option(
             names = "--force",
             description =
-                    "Commits a change that drops a provider in use, or makes this node reject routes that it accepts.")
+                    "Commits a change that drops a provider in use, makes this node reject routes that it accepts, or whose sealed answers no relay takes.")
     private boolean isForced;
+
+    @Option(
+            names = "--expected-version",
+            paramLabel = "VERSION",
+            description = "Refuses the change unless the policy has this version, as 'policy show' prints it.")
+    private @Nullable Long expectedVersion;
 
     @Option(names = "--json", description = "Prints JSON.")
     private boolean isJson;
@@ -43,8 +51,19 @@ final class ChangeOptions {
     /** Sends {@code change} and prints the report, which for a real change follows the log's acknowledgement. A
      * refused change prints the report of its dry run, and fails. */
     void submitChange(PolicyChange change) throws IOException {
+        sendRequest(HttpMethod.PATCH, "policy?", change.toJson());
+    }
+
+    /** Like {@link #submitChange}, for the lists of an earlier version. */
+    void submitRollback(long version) throws IOException {
+        sendRequest(HttpMethod.POST, "policy/rollback?version=" + version + "&", null);
+    }
+
+    private void sendRequest(HttpMethod method, String pathPrefix, @Nullable JsonNode body) throws IOException {
+        String path = pathPrefix + "dry_run=" + isDryRun + "&force=" + isForced
+                + (expectedVersion == null ? "" : "&expected_version=" + expectedVersion);
         try {
-            printReport(target.createClient().sendPolicyChange(change, isDryRun, isForced));
+            printReport(target.createClient().send(method, path, body, JsonNode.class));
         } catch (ApiException e) {
             if (e.getBody().hasNonNull("refusal")) {
                 printReport(e.getBody());
@@ -63,12 +82,9 @@ final class ChangeOptions {
         String outcome = isPreview
                 ? (isDryRun ? "dry run against" : "refused at")
                 : report.path("changes").isEmpty() ? "unchanged at" : "acknowledged at";
-        output.println("AS" + report.path("asn") + ": " + outcome + " epoch " + report.path("epoch"));
+        output.println("AS" + report.path("asn") + ": " + outcome + " epoch " + report.path("epoch") + ", version " + report.path("version"));
         for (PolicyList list : PolicyList.values()) {
             output.println(formatList(report, list.getFieldName()));
-        }
-        if (!report.path("replicated").asBoolean(true)) {
-            output.println(ReplicationWarning.TEXT);
         }
         if (isPreview) {
             printRoutes(report, output);

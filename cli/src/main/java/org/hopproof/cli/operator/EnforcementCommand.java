@@ -27,11 +27,6 @@ public final class EnforcementCommand {
     @Spec
     private CommandSpec spec;
 
-    static final class ShowOptions {
-        @Option(names = "--allow-outdated", description = "Also if the settings may lack a change.")
-        private boolean isOutdatedAllowed;
-    }
-
     static final class ModeOptions {
         @Parameters(paramLabel = "enforce|report-only", description = "report-only lists routes and changes none.")
         private String mode;
@@ -92,9 +87,8 @@ public final class EnforcementCommand {
     }
 
     @Command(name = "show", description = "Prints the mode, the limit, the exemptions and each router's counts.")
-    void showSettings(@Mixin RequestOptions options, @Mixin ShowOptions show) throws IOException {
-        String path = show.isOutdatedAllowed ? "enforcement?allow_outdated=true" : "enforcement";
-        printReport(options, options.target.createReadClient().get(path, JsonNode.class));
+    void showSettings(@Mixin RequestOptions options, @Mixin OutdatedOption outdated) throws IOException {
+        printReport(options, options.target.createReadClient().get(outdated.appendTo("enforcement"), JsonNode.class));
     }
 
     @Command(name = "routes", description = "Lists the routes that are rejected, or would be, or are exempt.")
@@ -178,14 +172,10 @@ public final class EnforcementCommand {
     }
 
     private void printReport(RequestOptions options, JsonNode report) {
-        if (!report.path("replicated").asBoolean()) {
-            spec.commandLine().getErr().println(ReplicationWarning.TEXT);
-        }
         if (report.path("may_be_outdated").asBoolean()) {
             spec.commandLine()
                     .getErr()
-                    .println("warning: these settings may lack a change, so this host only reports, whatever mode was"
-                            + " set; check them, then run 'hopproof enforcement mode'");
+                    .println("warning: the log has not confirmed these settings, so they may lack a change");
         }
         if (!report.path("exemption_matches").asBoolean(true)) {
             spec.commandLine().getErr().println("warning: the exemption matches no route that leaks now");

@@ -32,19 +32,33 @@ public final class PolicyCommand {
     private CommandSpec spec;
 
     @Command(name = "show", description = "Prints the policy as a file that 'policy set' reads back.")
-    void showPolicy(@Mixin TargetOptions target, @Option(names = "--json", description = "Prints JSON.") boolean isJson)
-            throws IOException {
-        JsonNode policy = target.readResource("policy", JsonNode.class);
+    void showPolicy(@Mixin RequestOptions options, @Mixin OutdatedOption outdated) throws IOException {
+        JsonNode policy = options.target.readResource(outdated.appendTo("policy"), JsonNode.class);
         SecretOutput.restrictFile(spec.commandLine());
         PrintWriter output = spec.commandLine().getOut();
-        if (isJson) {
+        if (options.isJson) {
             output.println(policy);
         } else {
-            output.println("# Policy of AS" + policy.path("asn") + " at epoch " + policy.path("epoch")
+            output.println("# Policy of AS" + policy.path("asn") + " at epoch " + policy.path("epoch") + ", version " + policy.path("version")
                     + ". It is secret. Apply an edited copy with 'hopproof policy set FILE'.");
             output.print(PolicyFile.formatResponse(policy));
             output.flush();
         }
+    }
+
+    @Command(name = "history", description = "Lists the last 20 policies, each with its difference from the one before.")
+    void showHistory(@Mixin RequestOptions options, @Mixin OutdatedOption outdated) throws IOException {
+        JsonNode history = options.target.readResource(outdated.appendTo("policy/history"), JsonNode.class);
+        SecretOutput.restrictFile(spec.commandLine());
+        spec.commandLine().getOut().println(options.isJson ? history : HistoryText.format(history.path("versions")));
+    }
+
+    @Command(name = "rollback", description = "Commits the lists of an earlier policy, as a new version.")
+    void rollBackPolicy(
+            @Mixin ChangeOptions options,
+            @Parameters(paramLabel = "VERSION", description = "As 'policy history' prints it.") long version)
+            throws IOException {
+        options.submitRollback(version);
     }
 
     @Command(

@@ -4,7 +4,6 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.util.Map;
 import org.hopproof.cli.TargetOptions;
-import org.hopproof.http.api.ApiClient;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
@@ -18,13 +17,14 @@ final class RecommitOptions {
     @Mixin
     private TargetOptions target;
 
+    @Mixin
+    private ForceOption force;
+
     @Option(names = "--json", description = "Prints JSON.")
     private boolean isJson;
 
     void submitChange(String path, String effect) throws IOException {
-        ApiClient client = target.createClient();
-        JsonNode result = client.post(path, Map.of(), JsonNode.class);
-        ReplicationWarning.printIfNotReplicated(client, spec.commandLine().getErr());
+        JsonNode result = target.createClient().post(force.appendTo(path), Map.of(), JsonNode.class);
         spec.commandLine()
                 .getOut()
                 .println(

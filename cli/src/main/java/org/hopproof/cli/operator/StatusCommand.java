@@ -1,5 +1,7 @@
 package org.hopproof.cli.operator;
 
+import static org.assertj.core.api.Assertions.entry;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
@@ -14,7 +16,6 @@ import org.hopproof.http.api.ApiClient;
 import org.hopproof.http.api.HostStatus;
 import org.hopproof.http.api.NetworkStatus;
 import org.hopproof.net.Json;
-import org.hopproof.prover.NetworkHost;
 import org.hopproof.prover.SealingStatus;
 import org.hopproof.transport.TransportStatus;
 import org.hopproof.verifier.VerifierStatistics;
@@ -80,7 +81,7 @@ public final class StatusCommand implements Callable<Integer> {
             }
         }
         boolean isFirstHost = profile.equals(target.loadProfile());
-        return isFirstHost && host.ready() && network.operatorAction() == null ? ExitCode.OK : ExitCode.SOFTWARE;
+        return isFirstHost && host.ready()  ? ExitCode.OK : ExitCode.SOFTWARE;
     }
 
     private HostStatus waitUntilReady(ApiClient client) throws IOException, InterruptedException {
@@ -107,9 +108,6 @@ public final class StatusCommand implements Callable<Integer> {
         output.println(
                 "AS" + network.asn() + ": " + (host.ready() ? "ready" : "not ready") + ", epoch " + network.epoch());
         host.problems().forEach(problem -> output.println("problem:    " + problem));
-        if (host.ready() && network.operatorAction() != null) {
-            output.println("problem:    " + network.operatorAction());
-        }
         host.warnings().forEach(warning -> output.println("warning:    " + warning));
         network.warnings().forEach(warning -> output.println("warning:    " + warning));
         output.println("log:        height %d, %d members, %d listed ASNs, %s"
@@ -130,13 +128,10 @@ public final class StatusCommand implements Callable<Integer> {
                 + host.aspa().recordCount() + " records in use");
         output.println("host:       %d networks, %d of %d hosts connected, %d watched routes"
                 .formatted(host.networkCount(), verifier.connectedHosts(), log.hostCount(), verifier.watchedRoutes()));
-        for (NetworkHost replica : network.hosts()) {
-            output.println("%-12s%s%s, %s"
-                    .formatted(
-                            replica.isCommitter() ? "committer:" : "standby:",
-                            replica.address(),
-                            replica.isLocal() ? " (this host)" : "",
-                            !replica.isReachable() ? "unreachable" : replica.isCurrent() ? "current" : "behind"));
+        for (NetworkStatus.Host listed : network.hosts()) {
+            output.println("runs on:    " + listed.fingerprint()
+                    + (listed.address() == null ? "" : " at " + listed.address())
+                    + (listed.isLocal() ? " (this host)" : listed.isBound() ? "" : " (not started yet)"));
         }
         for (TransportStatus.RelayStatus relay : host.transport().relays()) {
             output.println("relay:      " + relay.address() + ", "

@@ -12,7 +12,6 @@ import java.time.Duration;
 import java.util.Map;
 import org.hopproof.cli.TargetOptions;
 import org.hopproof.core.BadInputException;
-import org.hopproof.http.api.ApiClient;
 import org.hopproof.net.Json;
 import org.hopproof.prover.budget.Budget;
 import org.hopproof.prover.budget.LinkTokenList;
@@ -64,12 +63,12 @@ public final class TokensCommand {
     }
 
     @Command(name = "export", description = "Prints router configuration that attaches the current tokens.")
-    void exportTokens(@Mixin TargetOptions target, @Mixin ExportOptions options) throws IOException {
+    void exportTokens(@Mixin TargetOptions target, @Mixin ExportOptions options, @Mixin OutdatedOption outdated) throws IOException {
         Path file = options.outputFile;
         if (file != null) {
             checkOutputFile(file);
         }
-        LinkTokenList tokens = target.readResource("tokens", LinkTokenList.class);
+        LinkTokenList tokens = target.readResource(outdated.appendTo("tokens"), LinkTokenList.class);
         String text = switch (options.isJson ? ConfigFormat.JSON : options.format) {
             case BIRD -> TokenConfig.formatBird(tokens);
             case FRR -> TokenConfig.formatFrr(tokens);
@@ -102,11 +101,9 @@ public final class TokensCommand {
     @Command(
             name = "rotate",
             description = "Draws a new token key. Export and load the tokens before the overlap ends.")
-    void rotateTokens(@Mixin TargetOptions target, @Mixin RotateOptions options) throws IOException {
+    void rotateTokens(@Mixin TargetOptions target, @Mixin RotateOptions options, @Mixin ForceOption force) throws IOException {
         Duration overlap = options.overlap == null ? Budget.DEFAULT_OVERLAP : parseOverlap(options.overlap);
-        ApiClient client = target.createClient();
-        JsonNode result = client.post("tokens/rotate", Map.of("overlap_seconds", overlap.toSeconds()), JsonNode.class);
-        ReplicationWarning.printIfNotReplicated(client, spec.commandLine().getErr());
+        JsonNode result = target.createClient().post(force.appendTo("tokens/rotate"), Map.of("overlap_seconds", overlap.toSeconds()), JsonNode.class);
         PrintWriter output = spec.commandLine().getOut();
         if (options.isJson) {
             output.println(result);

@@ -22,7 +22,7 @@ import org.hopproof.net.Json;
  */
 public final class PolicyChange {
     /** The field that marks a policy as read while other hosts of its network were unreachable. */
-    public static final String UNREACHABLE_HOSTS = "unreachable_hosts";
+    private static final String UNREACHABLE_HOSTS = "unreachable_hosts";
 
     private static final int[] EMPTY = {};
 
@@ -122,7 +122,7 @@ public final class PolicyChange {
         for (Map.Entry<String, JsonNode> field : object.properties()) {
             switch (field.getKey()) {
                 case "asn" -> checkOwner(JsonValues.readAsn("asn", field.getValue()), owner);
-                case "epoch", "member" -> {} // Present in `policy show --json` and in a line of a policies file.
+                case "epoch", "version", "member" -> {} // Present in `policy show --json` and in a line of a policies file.
                 case UNREACHABLE_HOSTS -> {
                     if (object.hasNonNull(PolicyList.CUSTOMERS.getFieldName())) {
                         throw new BadInputException("the policy was read while a host was unreachable, so setting its"

@@ -83,14 +83,9 @@ public final class PolicyFile {
         return text.toString();
     }
 
-    /** Returns the TOML form of a policy from the HTTP API, with its {@link PolicyChange#UNREACHABLE_HOSTS}. */
+    /** Returns the TOML form of a policy from the HTTP API. */
     public static String formatResponse(JsonNode policy) {
-        JsonNode hosts = policy.get(PolicyChange.UNREACHABLE_HOSTS);
-        return format(PolicyJson.read(policy))
-                + (hosts == null
-                        ? ""
-                        : "\n# These hosts may hold a change of customers that this file lacks. Check the list, then delete this key.\n"
-                                + PolicyChange.UNREACHABLE_HOSTS + " = " + hosts + "\n");
+        return format(PolicyJson.read(policy));
     }
 
     private static String describeList(PolicyList list) {

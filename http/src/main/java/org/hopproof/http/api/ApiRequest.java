@@ -4,27 +4,48 @@ import com.fasterxml.jackson.core.JacksonException;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import java.io.IOException;
-import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.hopproof.core.BadInputException;
-import org.hopproof.net.Address;
+import org.hopproof.core.path.Asn;
 import org.hopproof.net.Json;
 import org.hopproof.node.Node;
+import org.hopproof.prover.ProverUnavailableException;
+import org.hopproof.prover.state.Change;
+import org.hopproof.prover.state.StateStatus;
+import org.hopproof.prover.state.StateView;
+import org.hopproof.prover.state.States;
+import org.hopproof.prover.state.proto.NetworkState;
 import org.hopproof.prover.store.Access;
 
 /** An authenticated request to one network, with its whole body. Immutable. */
 public final class ApiRequest {
+    /** The flag with which a read accepts the host's last record, and needs no sync with the log. */
+    static final String ALLOW_OUTDATED = "allow_outdated";
+
+    /** The flag with which a change proceeds although it is risky, or no relay has its bundle. */
+    static final String FORCE = "force";
+
+    /** The refusal of a change whose credential an earlier change has replaced. */
+    static final class ReplacedCredentialException extends RuntimeException {
+        private static final long serialVersionUID = 1;
+
+        ReplacedCredentialException(int asn) {
+            super("the credential is no longer valid for " + Asn.format(asn));
+        }
+    }
+
     private final Node node;
     private final Access access;
     private final Query query;
     private final byte[] body;
-    private final List<Address> unreachableHosts;
+    private final String credential;
 
-    ApiRequest(Node node, Access access, Query query, byte[] body, List<Address> unreachableHosts) {
+    ApiRequest(Node node, Access access, Query query, byte[] body, String credential) {
         this.node = node;
         this.access = access;
         this.query = query;
         this.body = body;
-        this.unreachableHosts = unreachableHosts;
+        this.credential = credential;
     }
 
     public Node getNode() {
@@ -44,9 +65,37 @@ public final class ApiRequest {
         return body;
     }
 
-    /** Returns the other hosts of the network that the read barrier could not ask. */
-    List<Address> getUnreachableHosts() {
-        return unreachableHosts;
+    /** Returns the network's record, or raises {@link ProverUnavailableException} if it is not the log's. */
+    NetworkState getRecord() {
+        StateView view = node.getProver().getView();
+        NetworkState state = view.cached();
+        boolean isLogged = view.status() == StateStatus.READY || view.status() == StateStatus.NO_POLICY;
+        if (state == null || !(isLogged || query.getFlag(ALLOW_OUTDATED))) {
+            throw node.getProver().createUnavailable();
+        }
+        return state;
+    }
+
+    /** Like {@link #getRecord}, but also raises if the record has no policy. */
+    NetworkState getRecordWithPolicy() {
+        NetworkState state = getRecord();
+        if (!state.hasPolicy()) {
+            throw node.getProver().createUnavailable();
+        }
+        return state;
+    }
+
+    /** Applies {@code change} only to a record that accepts this request's credential. It completes off the driver's thread. */
+    CompletableFuture<Change.Receipt> submitChange(Change change) {
+        Change.Update checked = (state, context) -> {
+            if (States.authenticate(state, credential) != access) {
+                throw new ReplacedCredentialException(node.getAsn());
+            }
+            return change.update().apply(state, context);
+        };
+        return node.getProver()
+                .submitChange(new Change(change.kind(), checked, query.getFlag(FORCE)))
+                .whenCompleteAsync((receipt, failure) -> {});
     }
 
     /** Maps the JSON body to {@code type}. Unknown or repeated fields, and an empty body, are bad input. */

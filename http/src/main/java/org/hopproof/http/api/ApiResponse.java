@@ -12,6 +12,8 @@ import java.util.concurrent.TimeoutException;
 import org.hopproof.core.BadInputException;
 import org.hopproof.net.Json;
 import org.hopproof.prover.ProverUnavailableException;
+import org.hopproof.prover.state.ChangeFailedException;
+import org.hopproof.prover.state.PolicyChanges;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -39,7 +41,11 @@ public record ApiResponse(HttpResponseStatus status, String contentType, byte[] 
             status = HttpResponseStatus.valueOf(error.getStatusCode());
         } else if (failure instanceof BadInputException) {
             status = HttpResponseStatus.BAD_REQUEST;
-        } else if (failure instanceof ProverUnavailableException) {
+        } else if (failure instanceof ApiRequest.ReplacedCredentialException) {
+            status = HttpResponseStatus.UNAUTHORIZED;
+        } else if (failure instanceof PolicyChanges.VersionMismatchException) {
+            status = HttpResponseStatus.CONFLICT;
+        } else if (failure instanceof ProverUnavailableException || failure instanceof ChangeFailedException) {
             status = HttpResponseStatus.SERVICE_UNAVAILABLE;
         } else if (failure instanceof TimeoutException) {
             status = HttpResponseStatus.SERVICE_UNAVAILABLE;

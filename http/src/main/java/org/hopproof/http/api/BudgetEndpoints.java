@@ -1,6 +1,7 @@
 package org.hopproof.http.api;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.netty.handler.codec.http.HttpMethod;
 import java.io.IOException;
 import java.time.Duration;
@@ -8,10 +9,14 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.hopproof.core.BadInputException;
 import org.hopproof.formats.text.JsonValues;
-import org.hopproof.prover.Prover;
 import org.hopproof.prover.budget.Budget;
 import org.hopproof.prover.budget.BudgetSettings;
 import org.hopproof.prover.budget.LinkTokenList;
+import org.hopproof.prover.state.AccessChanges;
+import org.hopproof.prover.state.Change;
+import org.hopproof.prover.state.Ledgers;
+import org.hopproof.prover.state.States;
+import org.hopproof.prover.state.proto.NetworkState;
 import org.hopproof.prover.store.Access;
 import org.jspecify.annotations.Nullable;
 
@@ -25,58 +30,56 @@ final class BudgetEndpoints {
 
     @FunctionalInterface
     private interface BudgetChange {
-        CompletableFuture<?> apply(Budget budget, ApiRequest request) throws IOException;
+        Change createChange(ApiRequest request) throws IOException;
     }
 
     private BudgetEndpoints() {}
 
     static List<Endpoint> createEndpoints() {
         return List.of(
-                new Endpoint(
-                        HttpMethod.GET,
-                        "budget",
-                        Access.OPERATOR,
-                        request -> getBudget(request).createReport().toJson()),
-                createChange(HttpMethod.POST, "budget/reset", (budget, request) -> budget.reset()),
-                createChange(
-                        HttpMethod.POST,
-                        "budget/block",
-                        (budget, request) -> budget.setBlocked(readQuerier(request), true)),
-                createChange(
+                new Endpoint(HttpMethod.GET, "budget", Access.OPERATOR, BudgetEndpoints::readBudget),
+                createEndpoint(HttpMethod.POST, "budget/reset", request -> Ledgers.resetBudget()),
+                createEndpoint(
+                        HttpMethod.POST, "budget/block", request -> AccessChanges.setBlocked(readQuerier(request), true)),
+                createEndpoint(
                         HttpMethod.POST,
                         "budget/unblock",
-                        (budget, request) -> budget.setBlocked(readQuerier(request), false)),
-                createChange(
+                        request -> AccessChanges.setBlocked(readQuerier(request), false)),
+                createEndpoint(
                         HttpMethod.PUT,
                         "budget/settings",
-                        (budget, request) -> budget.setSettings(request.readBody(BudgetSettings.class))),
-                createChange(HttpMethod.DELETE, "budget/settings", (budget, request) -> budget.setSettings(null)),
-                new Endpoint(
-                        HttpMethod.GET,
-                        "tokens",
-                        Access.OPERATOR,
-                        request -> getProver(request).exportLinkTokens()),
+                        request -> AccessChanges.setLimits(request.readBody(BudgetSettings.class))),
+                createEndpoint(HttpMethod.DELETE, "budget/settings", request -> AccessChanges.setLimits(null)),
+                new Endpoint(HttpMethod.GET, "tokens", Access.OPERATOR, BudgetEndpoints::exportTokens),
                 new Endpoint(HttpMethod.POST, "tokens/rotate", Access.OPERATOR, BudgetEndpoints::rotateTokenKey));
     }
 
-    /** Returns an endpoint that responds with the report once {@code change} is durable. */
-    private static Endpoint createChange(HttpMethod method, String path, BudgetChange change) {
+    /** Returns an endpoint that responds with the report once the log has acknowledged {@code change}. */
+    private static Endpoint createEndpoint(HttpMethod method, String path, BudgetChange change) {
         return new Endpoint(method, path, Access.OPERATOR, request -> {
-            Budget budget = getBudget(request);
-            return change.apply(budget, request)
-                    .thenApplyAsync(ignored -> budget.createReport()
-                            .toJson()
-                            .put("replicated", getProver(request).isReplicated()));
+            request.getQuery().checkNames(ApiRequest.FORCE);
+            return request.submitChange(change.createChange(request))
+                    .thenApply(receipt -> createReport(request).put("replicated", true));
         });
     }
 
-    private static Budget getBudget(ApiRequest request) {
-        return getProver(request).getBudget();
+    private static ObjectNode readBudget(ApiRequest request) {
+        request.getQuery().checkNames(ApiRequest.ALLOW_OUTDATED);
+        request.getRecord();
+        return createReport(request);
     }
 
-    private static Prover getProver(ApiRequest request) {
-        request.getQuery().checkNames();
-        return request.getNode().getProver();
+    private static ObjectNode createReport(ApiRequest request) {
+        return request.getNode().getBudget().createReport().toJson();
+    }
+
+    /** They have second halves only while sealing is enabled, since a verifier that sees both halves sends a lookup first. */
+    private static LinkTokenList exportTokens(ApiRequest request) {
+        request.getQuery().checkNames(ApiRequest.ALLOW_OUTDATED);
+        NetworkState state = request.getRecordWithPolicy();
+        return request.getNode()
+                .getBudget()
+                .exportLinkTokens(States.getPolicy(state).getNeighbors(), state.getIsSealingEnabled());
     }
 
     private static int readQuerier(ApiRequest request) throws IOException {
@@ -88,15 +91,15 @@ final class BudgetEndpoints {
     }
 
     private static CompletableFuture<RotationResult> rotateTokenKey(ApiRequest request) throws IOException {
-        Budget budget = getBudget(request);
+        request.getQuery().checkNames(ApiRequest.FORCE);
         Long overlapSeconds = request.getBody().length == 0
                 ? null
                 : request.readBody(RotationBody.class).overlapSeconds();
         Duration overlap = overlapSeconds == null ? Budget.DEFAULT_OVERLAP : Duration.ofSeconds(overlapSeconds);
-        return budget.rotateTokenKey(overlap).thenApply(ignored -> {
-            LinkTokenList tokens = budget.exportLinkTokens(new int[0], false);
+        return request.submitChange(AccessChanges.rotateTokenKey(overlap)).thenApply(receipt -> {
+            LinkTokenList tokens = request.getNode().getBudget().exportLinkTokens(new int[0], false);
             return new RotationResult(
-                    tokens.asn(), tokens.overlapEnd(), getProver(request).isReplicated());
+                    tokens.asn(), tokens.overlapEnd(), true);
         });
     }
 }

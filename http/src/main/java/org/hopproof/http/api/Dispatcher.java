@@ -7,24 +7,35 @@ import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.security.MessageDigest;
+import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.hopproof.core.path.Asn;
+import org.hopproof.net.Clock;
+import org.hopproof.net.rpc.RpcException;
 import org.hopproof.node.Host;
 import org.hopproof.node.Node;
+import org.hopproof.prover.Prover;
 import org.hopproof.prover.ProverStatus;
 import org.hopproof.prover.ProverUnavailableException;
+import org.hopproof.prover.state.StateStatus;
+import org.hopproof.prover.state.StateView;
+import org.hopproof.prover.state.States;
+import org.hopproof.prover.state.proto.NetworkState;
 import org.hopproof.prover.store.Access;
 import org.hopproof.prover.store.Credentials;
 import org.jspecify.annotations.Nullable;
@@ -37,14 +48,23 @@ final class Dispatcher {
         Exchange openExchange(Node node, Access access, Query query, HttpConnection connection) throws ApiException;
     }
 
+    /** Like {@link ExchangeFactory}, with the presented credential. */
+    @FunctionalInterface
+    private interface OperationFactory {
+        Exchange openExchange(Node node, Access access, String credential, Query query, HttpConnection connection)
+                throws ApiException;
+    }
+
     private record Operation(
             String path,
             Access access,
-            ExchangeFactory factory,
+            OperationFactory factory,
             @Nullable Endpoint endpoint) {}
 
     static final String METRICS_PATH = "/metrics";
 
+    private static final int MAX_STARTING_SYNC_COUNT = 100;
+    private static final Executor STARTING_SYNC_DELAY = CompletableFuture.delayedExecutor(100, TimeUnit.MILLISECONDS);
     private static final Pattern NETWORK_PATH = Pattern.compile("/v1/networks/([^/]+)/(.+)");
     private static final Set<HttpMethod> READ_METHODS = Set.of(HttpMethod.GET, HttpMethod.HEAD);
     private static final Pattern BEARER = Pattern.compile("(?i)Bearer +(\\S+)");
@@ -52,6 +72,15 @@ final class Dispatcher {
     /** Operations that disclose nothing private without the log, and so accept a credential that it has not confirmed. */
     private static final Set<String> LOG_INDEPENDENT_PATHS =
             Set.of("/status", "/metrics", "status", "verify", "batch", "enforcement/release");
+
+    /** The states in which the log does not show this host a record, so it cannot know the current credentials. */
+    private static final Set<StateStatus> UNCONFIRMED_STATES = EnumSet.of(
+            StateStatus.NOT_ADMITTED,
+            StateStatus.ACCESS_DENIED,
+            StateStatus.NO_RECORD,
+            StateStatus.REMOVED,
+            StateStatus.NEWER_FORMAT,
+            StateStatus.KEYS_LOST);
 
     private final Host host;
     private final OriginGuard guard;
@@ -64,7 +93,7 @@ final class Dispatcher {
     private final Map<String, Map<HttpMethod, Operation>> operations = new HashMap<>();
 
     /** Serves the metrics credential. */
-    private @Nullable ExchangeFactory metricsFactory;
+    private @Nullable OperationFactory metricsFactory;
 
     Dispatcher(Host host, OriginGuard guard, WorkerPools workers) {
         this.host = host;
@@ -91,19 +120,19 @@ final class Dispatcher {
                 new Operation(endpoint.path(), endpoint.access(), createFactory(endpoint.handler()), endpoint));
     }
 
-    private ExchangeFactory createFactory(Endpoint.Handler handler) {
+    private OperationFactory createFactory(Endpoint.Handler handler) {
         return createFactory(handler, workers::getHandlerPool);
     }
 
-    private static ExchangeFactory createFactory(Endpoint.Handler handler, Function<Access, Executor> poolSelector) {
-        return (node, access, query, connection) -> new BufferedExchange(
+    private static OperationFactory createFactory(Endpoint.Handler handler, Function<Access, Executor> poolSelector) {
+        return (node, access, credential, query, connection) -> new BufferedExchange(
                 connection,
                 poolSelector.apply(access),
-                body -> handler.handleRequest(new ApiRequest(node, access, query, body, List.of())));
+                body -> handler.handleRequest(new ApiRequest(node, access, query, body, credential)));
     }
 
     void addOperation(HttpMethod method, String path, Access access, ExchangeFactory factory) {
-        addOperation(method, new Operation(path, access, factory, null));
+        addOperation(method, new Operation(path, access, (node, granted, credential, query, connection) -> factory.openExchange(node, granted, query, connection), null));
     }
 
     private void addOperation(HttpMethod method, Operation operation) {
@@ -146,7 +175,7 @@ final class Dispatcher {
                 if (!query.getPath().equals(METRICS_PATH)) {
                     throw e;
                 }
-                connection.sendResponse(Metrics.formatOutdated(host.getProvers().countOutdatedByState()));
+                connection.sendResponse(Metrics.formatOutdated(countUncheckedByState()));
                 return Exchange.DISCARD;
             }
         }
@@ -169,7 +198,7 @@ final class Dispatcher {
             throws ApiException {
         Node node = findOwner(owner -> hasMetricsCredential(owner, credential));
         connection.admitRequest(metricsQuota, () -> hasMetricsCredential(node, credential));
-        return Objects.requireNonNull(metricsFactory).openExchange(node, operation.access(), query, connection);
+        return Objects.requireNonNull(metricsFactory).openExchange(node, operation.access(), credential, query, connection);
     }
 
     private static boolean hasMetricsCredential(Node node, String credential) {
@@ -183,7 +212,7 @@ final class Dispatcher {
                 return node;
             }
         }
-        host.getNodes().forEach(node -> node.getProver().checkCredentialsCurrent());
+        host.getNodes().forEach(Dispatcher::checkHasCredentials);
         throw new ApiException(
                 HttpResponseStatus.UNAUTHORIZED, "the credential is not valid for any network of this host");
     }
@@ -192,53 +221,100 @@ final class Dispatcher {
             Operation operation, Node node, String credential, Query query, HttpConnection connection)
             throws ApiException {
         Endpoint endpoint = operation.endpoint();
-        boolean needsBarrier = endpoint != null && needsReadBarrier(endpoint, node, query);
+        boolean isSyncing = endpoint != null && needsSync(endpoint, query);
         Access access = authorizeRequest(
-                operation, node, credential, query, !needsBarrier && !LOG_INDEPENDENT_PATHS.contains(operation.path()));
+                operation, node, credential, query, !isSyncing && !LOG_INDEPENDENT_PATHS.contains(operation.path()));
         connection.admitRequest(
                 access == Access.OPERATOR ? operatorQuota : routerQuota, () -> node.authenticate(credential) == access);
-        if (!needsBarrier) {
-            return operation.factory().openExchange(node, access, query, connection);
+        if (!isSyncing) {
+            return operation.factory().openExchange(node, access, credential, query, connection);
         }
         Endpoint.Handler handler = Objects.requireNonNull(endpoint).handler();
         Executor pool = workers.getHandlerPool(access);
         return new BufferedExchange(
                 connection,
                 pool,
-                body -> host.getProvers()
-                        .getReadBarrier()
-                        .awaitCurrent(node.getProver())
+                body -> syncLog(node)
                         .thenComposeAsync(
-                                unreachableHosts -> BufferedExchange.callHandler(
+                                unused -> BufferedExchange.callHandler(
                                         content -> {
-                                            // The barrier may have brought a replacement of the credential.
+                                            // The sync may have brought a replacement of the credential.
                                             authorizeRequest(operation, node, credential, query, true);
                                             return handler.handleRequest(
-                                                    new ApiRequest(node, access, query, content, unreachableHosts));
+                                                    new ApiRequest(node, access, query, content, credential));
                                         },
                                         body),
                                 pool));
     }
 
-    /**
-     * Returns whether the request reads a network's private state. The committer evaluates a change after a sync of its
-     * own, except that the handler decides whether a policy is the first.
-     */
-    private static boolean needsReadBarrier(Endpoint endpoint, Node node, Query query) {
-        return endpoint.access() == Access.OPERATOR
-                && (endpoint.method().equals(HttpMethod.GET)
-                        || query.getFlag("dry_run")
-                        || node.getProver().getStatus().state() == ProverStatus.State.NO_POLICY);
+    /** Returns whether the request reads a network's record. A change of policy does, for the checks that precede it. */
+    private static boolean needsSync(Endpoint endpoint, Query query) {
+        if (endpoint.method().equals(HttpMethod.GET)) {
+            return (endpoint.access() == Access.OPERATOR || endpoint.path().equals("enforcement"))
+                    && !query.getFlag(ApiRequest.ALLOW_OUTDATED);
+        }
+        return endpoint.path().startsWith("policy") && (query.getFlag("dry_run") || !query.getFlag(ApiRequest.FORCE));
+    }
+
+    /** Completes once the network's view has every change that was acknowledged before the call. */
+    private static CompletableFuture<?> syncLog(Node node) {
+        Prover prover = node.getProver();
+        return syncUntilStarted(prover, MAX_STARTING_SYNC_COUNT)
+                .exceptionallyCompose(failure -> CompletableFuture.failedFuture(
+                        prover.getView().status() == StateStatus.ACCESS_DENIED
+                                ? prover.createUnavailable()
+                                : new ApiException(
+                                        HttpResponseStatus.SERVICE_UNAVAILABLE,
+                                        Asn.format(node.getAsn()) + ": "
+                                                + RpcException.from(failure).getMessage()
+                                                + "; nothing has changed. A read with --allow-outdated, or"
+                                                + " allow_outdated=true in the API, needs no log")));
+    }
+
+    /** A network is starting until the host's own write has committed, such as that of its first record. */
+    private static CompletableFuture<Void> syncUntilStarted(Prover prover, int remainingCount) {
+        return prover.syncNow()
+                .thenCompose(view -> prover.getView().status() != StateStatus.STARTING || remainingCount == 0
+                        ? CompletableFuture.completedFuture(null)
+                        : CompletableFuture.runAsync(() -> {}, STARTING_SYNC_DELAY)
+                                .thenCompose(unused -> syncUntilStarted(prover, remainingCount - 1)));
+    }
+
+    /** Returns whether the log has shown the network's credentials: lately, if another host could have replaced them. */
+    static boolean areCredentialsConfirmed(StateView view, Clock clock) {
+        NetworkState state = view.cached();
+        return view.logView().isSynced()
+                && !UNCONFIRMED_STATES.contains(view.status())
+                && (view.logView().isUsable(clock)
+                        || (state != null && States.listHosts(state).size() == 1));
+    }
+
+    /** A host with an empty data directory knows no credential until it has read the record. */
+    private static boolean hasCredentials(Node node) {
+        return node.getProver().findMetricsCredential() != null;
+    }
+
+    private static void checkHasCredentials(Node node) {
+        if (!hasCredentials(node)) {
+            throw node.getProver().createUnavailable();
+        }
+    }
+
+    private Map<ProverStatus.State, Integer> countUncheckedByState() {
+        return host.getNodes().stream()
+                .filter(node -> !hasCredentials(node))
+                .collect(Collectors.toMap(
+                        node -> node.getProver().getStatus().state(), node -> 1, Integer::sum, TreeMap::new));
     }
 
     /** @param needsConfirmation whether the log must show that {@code credential} has not been replaced */
     private Access authorizeRequest(
             Operation operation, Node node, String credential, Query query, boolean needsConfirmation)
             throws ApiException {
-        boolean isConfirmed = host.getProvers().isSecretsVersionConfirmed(node.getProver());
+        boolean isConfirmed = areCredentialsConfirmed(node.getProver().getView(), host.getClock());
         Access access = node.authenticate(credential);
         if (access == null) {
-            node.getProver().checkCredentialsCurrent();
+            checkHasCredentials(node);
             throw new ApiException(
                     HttpResponseStatus.UNAUTHORIZED, "the credential is not valid for " + Asn.format(node.getAsn()));
         }

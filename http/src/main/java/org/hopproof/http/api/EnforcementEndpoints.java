@@ -2,21 +2,19 @@ package org.hopproof.http.api;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import io.netty.handler.codec.http.HttpMethod;
-import io.netty.handler.codec.http.HttpResponseStatus;
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import org.hopproof.core.BadInputException;
 import org.hopproof.core.Labels;
 import org.hopproof.core.path.Asn;
 import org.hopproof.leaks.LeakTracker;
 import org.hopproof.node.Host;
-import org.hopproof.prover.SettingsCoordinator;
-import org.hopproof.prover.replication.Partner;
+import org.hopproof.prover.state.Change;
+import org.hopproof.prover.state.EnforcementChanges;
+import org.hopproof.prover.state.StateView;
 import org.hopproof.prover.store.Access;
 import org.hopproof.router.enforcement.EnforcedRouter;
 import org.hopproof.router.enforcement.Enforcement;
@@ -29,19 +27,13 @@ import org.jspecify.annotations.Nullable;
 
 /** The mode, the exemptions and the limit of a network's BGP sessions, and the routes that they reject. Thread-safe. */
 record EnforcementEndpoints(Host host, Enforcement enforcement, LeakTracker leaks) {
-    static final String LOST_SETTINGS_MESSAGE = "the enforcement settings may lack a change, as after an old disk or"
-            + " backup or in a partition, so no route is rejected; check 'hopproof enforcement show --allow-outdated',"
-            + " then run 'hopproof enforcement mode'";
-
     private static final long MATCH_TIMEOUT_SECONDS = 2;
     private static final int DEFAULT_LIMIT = 100;
     private static final int MAX_LIMIT = 5000;
-    private static final long REPLICATION_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
-    private static final Executor REPLICATION_POLL = CompletableFuture.delayedExecutor(20, TimeUnit.MILLISECONDS);
-
+    
     /**
-     * @param replicated whether every other host of the network has saved these settings
-     * @param mayBeOutdated whether the settings are lost; {@code mode} is then the fallback, not one that was set
+     * @param replicated always true, since the log holds the settings
+     * @param mayBeOutdated whether the log has not confirmed the settings lately
      * @param exemptionMatches present after the addition of an exemption: whether it covers a leak or a malformed route now
      */
     record Report(
@@ -67,8 +59,8 @@ record EnforcementEndpoints(Host host, Enforcement enforcement, LeakTracker leak
     record LimitBody(@Nullable Integer maxUnroutedPrefixes) {}
 
     @FunctionalInterface
-    private interface Change {
-        void apply(int asn, ApiRequest request) throws IOException;
+    private interface SettingsChange {
+        Change createChange(ApiRequest request) throws IOException;
     }
 
     List<Endpoint> createEndpoints() {
@@ -76,14 +68,14 @@ record EnforcementEndpoints(Host host, Enforcement enforcement, LeakTracker leak
                 new Endpoint(HttpMethod.GET, "enforcement", Access.ROUTER, this::readReport),
                 new Endpoint(HttpMethod.GET, "enforcement/routes", Access.ROUTER, this::listRoutes),
                 new Endpoint(HttpMethod.POST, "enforcement/release", Access.OPERATOR, this::releaseHolds),
-                createChange(HttpMethod.PUT, "enforcement/mode", this::setMode),
-                createChange(HttpMethod.PUT, "enforcement/limit", this::setLimit),
+                createChange(HttpMethod.PUT, "enforcement/mode", EnforcementEndpoints::setMode),
+                createChange(HttpMethod.PUT, "enforcement/limit", EnforcementEndpoints::setLimit),
                 createChange(
                         HttpMethod.DELETE,
                         "enforcement/limit",
-                        (asn, request) -> enforcement.setMaxUnroutedPrefixes(asn, null)),
+                        request -> EnforcementChanges.setMaxUnroutedPrefixes(null)),
                 new Endpoint(HttpMethod.POST, "enforcement/exemptions", Access.OPERATOR, this::addExemption),
-                createChange(HttpMethod.DELETE, "enforcement/exemptions", this::removeExemption, "id"));
+                createChange(HttpMethod.DELETE, "enforcement/exemptions", EnforcementEndpoints::removeExemption, "id"));
     }
 
     /** Concerns only this host and the present outage, so nothing is saved or logged. */
@@ -93,68 +85,39 @@ record EnforcementEndpoints(Host host, Enforcement enforcement, LeakTracker leak
         return request.getNode().getWatchedTable().releaseHolds().thenApplyAsync(count -> new Release(asn, count));
     }
 
-    private CompletableFuture<Report> readReport(ApiRequest request) {
-        request.getQuery().checkNames("allow_outdated");
-        boolean isOutdatedAllowed = request.getQuery().getFlag("allow_outdated");
-        return host.getProvers()
-                .getSettingsCoordinator()
-                .fetchSettings(request.getNode().getProver())
-                .thenComposeAsync(unused -> {
-                    Report report = createReport(request.getNode().getAsn(), null);
-                    if (report.mayBeOutdated() && !isOutdatedAllowed) {
-                        return CompletableFuture.failedFuture(
-                                new ApiException(HttpResponseStatus.SERVICE_UNAVAILABLE, LOST_SETTINGS_MESSAGE));
-                    }
-                    return CompletableFuture.completedFuture(report);
-                });
+    private Report readReport(ApiRequest request) {
+        request.getQuery().checkNames(ApiRequest.ALLOW_OUTDATED);
+        Report report = createReport(request, null);
+        if (report.mayBeOutdated() && !request.getQuery().getFlag(ApiRequest.ALLOW_OUTDATED)) {
+            throw request.getNode().getProver().createUnavailable();
+        }
+        return report;
     }
 
-    private Endpoint createChange(HttpMethod method, String path, Change change, String... parameterNames) {
+    private Endpoint createChange(HttpMethod method, String path, SettingsChange change, String... parameterNames) {
         return new Endpoint(method, path, Access.OPERATOR, request -> {
             request.getQuery().checkNames(parameterNames);
-            return applyChange(request, change)
-                    .thenApply(unused -> createReport(request.getNode().getAsn(), null));
+            return applyChange(request, change.createChange(request))
+                    .thenApplyAsync(unused -> createReport(request, null));
         });
     }
 
-    /** Completes once {@code change} is saved, in effect, and on the standbys that answer. */
-    private CompletableFuture<Void> applyChange(ApiRequest request, Change change) throws ApiException {
-        int asn = request.getNode().getAsn();
-        SettingsCoordinator coordinator = host.getProvers().getSettingsCoordinator();
-        coordinator.prepareChange(request.getNode().getProver());
-        try {
-            change.apply(asn, request);
-        } catch (IOException e) {
-            throw new ApiException(
-                    HttpResponseStatus.SERVICE_UNAVAILABLE,
-                    "cannot save the enforcement settings: " + e.getMessage() + "; the change is not in effect");
-        }
-        long startNanos = host.getClock().getMonotonicNanos();
-        return CompletableFuture.allOf(enforcement.whenApplied(asn), coordinator.whenLogged())
-                .thenComposeAsync(unused -> whenReplicated(asn, startNanos));
+    /** Completes once the log has acknowledged {@code change}, and this host's routers follow it. */
+    private CompletableFuture<Void> applyChange(ApiRequest request, Change change) {
+        return request.submitChange(change)
+                .thenCompose(
+                        receipt -> enforcement.updateRouters(request.getNode().getAsn()));
     }
 
-    private CompletableFuture<Void> whenReplicated(int asn, long startNanos) {
-        long elapsedNanos = host.getClock().getMonotonicNanos() - startNanos;
-        if (elapsedNanos < REPLICATION_TIMEOUT_NANOS
-                && findUnconfirmedPartners(asn).stream().anyMatch(partner -> partner.isAwaited(elapsedNanos))) {
-            return CompletableFuture.supplyAsync(() -> whenReplicated(asn, startNanos), REPLICATION_POLL)
-                    .thenCompose(completion -> completion);
-        }
-        return CompletableFuture.completedFuture(null);
-    }
-
-    private CompletableFuture<Report> addExemption(ApiRequest request) throws ApiException {
+    private CompletableFuture<Report> addExemption(ApiRequest request) throws IOException {
         request.getQuery().checkNames();
-        int asn = request.getNode().getAsn();
-        List<Exemption> added = new ArrayList<>();
-        return applyChange(
-                        request,
-                        (unusedAsn, unusedRequest) ->
-                                added.add(enforcement.addExemption(asn, request.readBody(Exemption.Request.class))))
-                .thenCompose(unused -> hasExemptRoute(asn, new EnforcementRules(Mode.ENFORCE, Map.of(), 0, added))
+        Exemption exemption = Exemption.create(
+                request.readBody(Exemption.Request.class), host.getClock().getWallMillis());
+        EnforcementRules rules = new EnforcementRules(Mode.ENFORCE, Map.of(), 0, List.of(exemption));
+        return applyChange(request, EnforcementChanges.addExemption(exemption.toRule()))
+                .thenComposeAsync(unused -> hasExemptRoute(request.getNode().getAsn(), rules)
                         .completeOnTimeout(null, MATCH_TIMEOUT_SECONDS, TimeUnit.SECONDS))
-                .thenApplyAsync(hasMatch -> createReport(asn, hasMatch));
+                .thenApplyAsync(hasMatch -> createReport(request, hasMatch));
     }
 
     /** The routers also have malformed routes, and the tracker also those of other sessions. It may wait for its disk. */
@@ -166,11 +129,6 @@ record EnforcementEndpoints(Host host, Enforcement enforcement, LeakTracker leak
                         (first, second) -> first.thenCombine(second, Boolean::logicalOr));
     }
 
-    List<Partner> findUnconfirmedPartners(int asn) {
-        return host.getProvers().getPartners().stream()
-                .filter(partner -> !enforcement.getSettings().isConfirmed(asn, partner))
-                .toList();
-    }
 
     List<RouterEnforcement> getRouterStatuses(int asn) {
         return enforcement.getRouters(asn).stream()
@@ -178,39 +136,37 @@ record EnforcementEndpoints(Host host, Enforcement enforcement, LeakTracker leak
                 .toList();
     }
 
-    private Report createReport(int asn, @Nullable Boolean exemptionMatches) {
-        boolean isLost = enforcement.getSettings().isLost(asn);
-        EnforcementRules rules = enforcement.readRules(asn, isLost);
+    private Report createReport(ApiRequest request, @Nullable Boolean exemptionMatches) {
+        int asn = request.getNode().getAsn();
+        StateView view = request.getNode().getProver().getView();
+        EnforcementRules rules = enforcement.readRules(view);
         return new Report(
                 Asn.toLong(asn),
                 rules.getMode(),
                 rules.getRouterModes(),
                 rules.getMaxUnroutedPrefixes(),
                 rules.getExemptions(),
-                findUnconfirmedPartners(asn).isEmpty(),
-                isLost,
+                true,
+ Enforcement.lacksSettings(view) || !view.logView().isUsable(host.getClock()),
                 getRouterStatuses(asn),
                 exemptionMatches);
     }
 
-    private void setMode(int asn, ApiRequest request) throws IOException {
+    private static Change setMode(ApiRequest request) throws IOException {
         ModeBody body = request.readBody(ModeBody.class);
-        Mode mode = Labels.parse(Mode.class, "mode", requireValue("request body: mode", body.mode()));
-        if (body.router() == null) {
-            enforcement.setMode(asn, mode);
-        } else {
-            enforcement.setRouterMode(asn, body.router(), mode);
-        }
+        return Enforcement.createModeChange(
+                Labels.parse(Mode.class, "mode", requireValue("request body: mode", body.mode())), body.router());
     }
 
-    private void setLimit(int asn, ApiRequest request) throws IOException {
-        Integer prefixCount = request.readBody(LimitBody.class).maxUnroutedPrefixes();
-        enforcement.setMaxUnroutedPrefixes(asn, requireValue("request body: max_unrouted_prefixes", prefixCount));
+    private static Change setLimit(ApiRequest request) throws IOException {
+        return EnforcementChanges.setMaxUnroutedPrefixes(requireValue(
+                "request body: max_unrouted_prefixes",
+                request.readBody(LimitBody.class).maxUnroutedPrefixes()));
     }
 
-    private void removeExemption(int asn, ApiRequest request) throws IOException {
-        enforcement.removeExemption(
-                asn, requireValue("query parameter id", request.getQuery().findText("id")));
+    private static Change removeExemption(ApiRequest request) {
+        return EnforcementChanges.removeExemption(
+                requireValue("query parameter id", request.getQuery().findText("id")));
     }
 
     private static <T> T requireValue(String name, @Nullable T value) {

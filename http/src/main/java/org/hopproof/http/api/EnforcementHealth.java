@@ -4,14 +4,13 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.ToIntFunction;
 import org.hopproof.net.MetricSet;
-import org.hopproof.prover.replication.Partner;
 import org.hopproof.router.enforcement.Mode;
 import org.hopproof.router.enforcement.RouterEnforcement;
 
 /** The warnings and the metrics about some BGP routers. Immutable. */
 record EnforcementHealth(List<RouterEnforcement> routers) {
-    /** The routers must be those of one network, and {@code unconfirmedPartners} the hosts that lack its settings. */
-    List<String> findWarnings(List<Partner> unconfirmedPartners) {
+    /** The routers must be those of one network. */
+    List<String> findWarnings() {
         List<String> warnings = new ArrayList<>();
         for (RouterEnforcement router : routers) {
             String name = "the router at " + router.address();
@@ -49,8 +48,6 @@ record EnforcementHealth(List<RouterEnforcement> routers) {
                         + " outlast its leak; run 'no bgp suppress-fib-pending', and reset the node's session");
             }
         }
-        unconfirmedPartners.forEach(partner -> warnings.add(
-                "the host at " + partner.getHost().address() + " has not confirmed the enforcement settings"));
         return warnings;
     }
 

@@ -5,7 +5,7 @@ import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.hopproof.core.Labels;
 import org.hopproof.core.path.Asn;
@@ -17,7 +17,6 @@ import org.hopproof.net.Fingerprint;
 import org.hopproof.node.Host;
 import org.hopproof.node.HostStatistics;
 import org.hopproof.node.Node;
-import org.hopproof.prover.ProverGroup;
 import org.hopproof.prover.ProverStatus;
 import org.hopproof.prover.budget.BudgetGroup;
 import org.hopproof.prover.budget.BudgetReport;
@@ -32,6 +31,7 @@ import org.jspecify.annotations.Nullable;
  * @param tlsOnly whether the HTTP listener refuses plain HTTP
  * @param networkStates the number of networks in each prover state
  * @param budgetStates the number of networks in each budget state
+ * @param cacheFailed whether the data directory lacks a record that is in effect
  */
 public record HostStatus(
         boolean ready,
@@ -45,7 +45,7 @@ public record HostStatus(
         Map<String, Integer> networkStates,
         Map<String, Integer> budgetStates,
         TransportStatus transport,
-        Replication replication,
+        boolean cacheFailed,
         RouterSummary routers,
         AspaStatus aspa,
         LeakStatus leaks,
@@ -61,19 +61,6 @@ public record HostStatus(
             int memberCount,
             int hostCount) {}
 
-    /**
-     * @param partners whether each other host of this host's networks is up, by address
-     * @param unreplicatedNetworkCount the networks with a change that another of their hosts has not confirmed
-     */
-    public record Replication(Map<String, Boolean> partners, int unreplicatedNetworkCount) {
-        static Replication read(ProverGroup provers) {
-            Map<String, Boolean> partners = new TreeMap<>();
-            provers.getPartners()
-                    .forEach(partner -> partners.put(partner.getHost().address().toString(), partner.isUp()));
-            return new Replication(partners, provers.countUnreplicated());
-        }
-    }
-
     static HostStatus read(Host host, NodeServices services, int stalledLoopCount, boolean tlsOnly) {
         LogView view = host.getMirror().getView();
         Directory directory = view.directory();
@@ -88,7 +75,7 @@ public record HostStatus(
         BudgetGroup budgets = host.findBudgets();
         AspaStatus aspa = services.aspa().get();
         LeakStatus leaks = services.leaks().getStatus();
-        Replication replication = Replication.read(host.getProvers());
+        Optional<String> cacheFailure = host.getProvers().findCacheFailure();
         TransportStatus transport = host.getTransportStatus();
         HostStatistics statistics = host.getStatistics();
         return new HostStatus(
@@ -96,7 +83,7 @@ public record HostStatus(
                 problems,
                 new HostWarnings()
                         .addTransport(transport)
-                        .addReplication(replication)
+                        .addCache(cacheFailure.orElse(null))
                         .addAspa(aspa)
                         .addLeaks(leaks)
                         .addVerifier(statistics.verifier())
@@ -109,7 +96,7 @@ public record HostStatus(
                 labelCounts(ProverStatus.State.values(), host.getProvers().countByState()),
                 labelCounts(BudgetReport.Status.values(), budgets == null ? Map.of() : budgets.countByStatus()),
                 transport,
-                replication,
+ cacheFailure.isPresent(),
                 RouterSummary.read(host, services.routers().get()),
                 aspa,
                 leaks,

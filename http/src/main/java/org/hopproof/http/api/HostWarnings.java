@@ -6,6 +6,7 @@ import org.hopproof.leaks.LeakStatus;
 import org.hopproof.leaks.aspa.AspaStatus;
 import org.hopproof.transport.TransportStatus;
 import org.hopproof.verifier.VerifierStatistics;
+import org.jspecify.annotations.Nullable;
 
 /** Collects what needs an operator's attention on a host that may still be ready. Not thread-safe. */
 final class HostWarnings {
@@ -26,15 +27,10 @@ final class HostWarnings {
         return this;
     }
 
-    HostWarnings addReplication(HostStatus.Replication replication) {
-        replication.partners().forEach((address, isUp) -> {
-            if (!isUp) {
-                warnings.add("the partner host at " + address + " is not connected");
-            }
-        });
-        if (replication.unreplicatedNetworkCount() > 0) {
-            warnings.add(replication.unreplicatedNetworkCount()
-                    + " networks have a change that a standby has not confirmed");
+    HostWarnings addCache(@Nullable String failure) {
+        if (failure != null) {
+            warnings.add("the records are not being cached, so this host cannot restore them after a forced recovery"
+                    + " of the log: " + failure);
         }
         return this;
     }

@@ -41,6 +41,7 @@ public final class HttpServer implements AutoCloseable {
         dispatcher.addEndpoint(UndecidedRoutes.createEndpoint(host));
         BudgetEndpoints.createEndpoints().forEach(dispatcher::addEndpoint);
         CommitmentEndpoints.createEndpoints().forEach(dispatcher::addEndpoint);
+        ConflictEndpoints.createEndpoints().forEach(dispatcher::addEndpoint);
         new EnforcementEndpoints(host, services.enforcement(), services.leaks())
                 .createEndpoints()
                 .forEach(dispatcher::addEndpoint);

@@ -8,7 +8,6 @@ import java.io.UncheckedIOException;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.Map;
-import java.util.TreeMap;
 import java.util.stream.Collectors;
 import org.hopproof.core.Labels;
 import org.hopproof.leaks.LeakStatus;
@@ -32,7 +31,7 @@ final class Metrics {
         metrics.addHostMetrics(status);
         metrics.addVerifierMetrics(status.statistics().verifier());
         metrics.addTransportMetrics(status.transport());
-        metrics.addReplicationMetrics(status.replication());
+        
         metrics.addRouterMetrics(status.routers());
         enforcement.addMetrics(metrics.series);
         metrics.addLeakMetrics(status.leaks());
@@ -75,6 +74,7 @@ final class Metrics {
         series.addGauge("log_members", "Member networks in the directory.", log.memberCount());
         series.addGauge("log_hosts", "Hosts in the directory.", log.hostCount());
         series.addGauge("budgets", "Networks of this host, by budget state.", "state", status.budgetStates());
+        series.addGauge("cache_failed", "1 if the records cannot be saved to the data directory.", status.cacheFailed() ? 1 : 0);
         series.addGauge("heap_used_bytes", "JVM heap in use.", runtime.totalMemory() - runtime.freeMemory());
         series.addGauge("heap_max_bytes", "JVM heap limit.", runtime.maxMemory());
         series.addCounter(
@@ -117,15 +117,6 @@ final class Metrics {
         series.addCounter("rejected_messages", "Forged or repeated messages.", transport.rejectedMessageCount());
     }
 
-    private void addReplicationMetrics(HostStatus.Replication replication) {
-        Map<String, Integer> partners = new TreeMap<>();
-        replication.partners().forEach((address, isUp) -> partners.put(address, isUp ? 1 : 0));
-        series.addGauge("partner_up", "1 if another host of this host's networks is connected.", "partner", partners);
-        series.addGauge(
-                "unreplicated_networks",
-                "Networks with a change that a standby lacks.",
-                replication.unreplicatedNetworkCount());
-    }
 
     private void addRouterMetrics(RouterSummary routers) {
         Map<String, Integer> states = Map.of("established", routers.establishedCount(), "down", routers.downCount());

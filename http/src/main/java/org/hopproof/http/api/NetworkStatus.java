@@ -1,8 +1,12 @@
 package org.hopproof.http.api;
 
 import java.util.List;
-import org.hopproof.prover.NetworkHost;
+import org.hopproof.log.directory.Directory;
+import org.hopproof.net.Fingerprint;
 import org.hopproof.prover.SealingStatus;
+import org.hopproof.prover.state.HostChanges;
+import org.hopproof.prover.state.States;
+import org.hopproof.prover.state.proto.NetworkState;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -10,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param access what the presented credential grants
  * @param epoch the epoch that the node can prove, or 0
- * @param operatorAction the cause and the remedy, if {@code state} or that of the budget lasts until the operator acts
+ * @param operatorAction the cause and the remedy, if {@code state} lasts until the operator acts
  * @param receivedQuestions counted from the start of the host
  * @param leakCount the watched routes that have a proven or held leak now
  * @param heldLeakCount those of them that are only held
@@ -18,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param unknownIncidentCount the open incidents without a listed route, which a router may still use
  * @param blockedHops the refused questions whose answers could prove that a watched route leaks
  * @param hosts the network's hosts; empty if it has no standby
- * @param replicated whether every standby has confirmed the last acknowledged change
+ * @param replicated always true, since the log holds every acknowledged change
  */
 public record NetworkStatus(
         long asn,
@@ -34,10 +38,31 @@ public record NetworkStatus(
         int openIncidentCount,
         int unknownIncidentCount,
         List<BlockedHop> blockedHops,
-        List<NetworkHost> hosts,
+        List<Host> hosts,
         boolean replicated,
         SealingStatus sealing,
         List<Router> routers) {
+    /**
+     * @param address the name that {@code standby add} gave it
+     * @param isBound whether it has started, and so entered the directory
+     */
+    public record Host(@Nullable String address, Fingerprint fingerprint, boolean isLocal, boolean isBound) {}
+
+    /** Returns none for a network without a standby. */
+    static List<Host> listHosts(NetworkState state, Directory directory, @Nullable Fingerprint localHost) {
+        List<Fingerprint> hosts = States.listHosts(state);
+        if (hosts.size() < 2) {
+            return List.of();
+        }
+        List<Fingerprint> bound = directory.findIndex(state.getAsn()) < 0
+                ? List.of()
+                : States.listBoundHosts(directory, state.getAsn());
+        return hosts.stream()
+                .map(host -> new Host(
+                        HostChanges.findAddress(state, host), host, host.equals(localHost), bound.contains(host)))
+                .toList();
+    }
+
     /** The budget of {@code asn} refuses its answer about {@code subject}. */
     public record BlockedHop(long asn, long subject) {}
 

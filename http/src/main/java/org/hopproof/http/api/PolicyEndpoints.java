@@ -1,6 +1,7 @@
 package org.hopproof.http.api;
 
 import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.entry;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
@@ -8,11 +9,12 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.io.IOException;
+import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
-import java.util.stream.IntStream;
+import java.util.function.Function;
 import org.hopproof.core.BadInputException;
 import org.hopproof.core.Labels;
 import org.hopproof.core.path.Asn;
@@ -24,9 +26,11 @@ import org.hopproof.formats.text.PolicyList;
 import org.hopproof.formats.text.UpdateJson;
 import org.hopproof.net.Json;
 import org.hopproof.node.Node;
-import org.hopproof.prover.CommittedPolicy;
-import org.hopproof.prover.Prover;
-import org.hopproof.prover.ProverStatus;
+import org.hopproof.prover.state.Change;
+import org.hopproof.prover.state.PolicyChanges;
+import org.hopproof.prover.state.StateStatus;
+import org.hopproof.prover.state.States;
+import org.hopproof.prover.state.proto.NetworkState;
 import org.hopproof.prover.store.Access;
 import org.hopproof.verifier.Verifier;
 import org.jspecify.annotations.Nullable;
@@ -36,69 +40,133 @@ record PolicyEndpoints(NodeServices services) {
     private static final int DEFAULT_PREVIEW_COUNT = 100;
     private static final int MAX_PREVIEW_COUNT = 10_000;
     private static final String REFUSAL_FIELD = "refusal";
+    private static final String EXPECTED_VERSION = "expected_version";
 
     List<Endpoint> createEndpoints() {
         return List.of(
                 new Endpoint(HttpMethod.GET, "policy", Access.OPERATOR, PolicyEndpoints::getPolicy),
+                new Endpoint(HttpMethod.GET, "policy/history", Access.OPERATOR, PolicyEndpoints::listHistory),
+                new Endpoint(HttpMethod.POST, "policy/rollback", Access.OPERATOR, this::rollBackPolicy),
                 new Endpoint(HttpMethod.GET, "policy/suggestion", Access.OPERATOR, this::suggestPolicy),
                 new Endpoint(HttpMethod.PUT, "policy", Access.OPERATOR, request -> changePolicy(request, true)),
                 new Endpoint(HttpMethod.PATCH, "policy", Access.OPERATOR, request -> changePolicy(request, false)));
     }
 
     private static JsonNode getPolicy(ApiRequest request) {
-        request.getQuery().checkNames();
-        CommittedPolicy committed = request.getNode().getProver().getCurrent();
-        return formatPolicy(committed.policy(), request).put("epoch", committed.getEpoch());
+        request.getQuery().checkNames(ApiRequest.ALLOW_OUTDATED);
+        NetworkState state = request.getRecordWithPolicy();
+        return PolicyJson.toJson(States.getPolicy(state))
+                .put("epoch", state.getCommitment().getEpoch())
+                .put("version", state.getPolicy().getVersion());
     }
 
-    /** Names the hosts that may hold a change of customers that {@code policy} lacks, so that it is not written back. */
-    private static ObjectNode formatPolicy(Policy policy, ApiRequest request) {
-        ObjectNode object = PolicyJson.toJson(policy);
-        request.getUnreachableHosts()
-                .forEach(address ->
-                        object.withArrayProperty(PolicyChange.UNREACHABLE_HOSTS).add(address.toString()));
-        return object;
+    private static JsonNode listHistory(ApiRequest request) {
+        request.getQuery().checkNames(ApiRequest.ALLOW_OUTDATED);
+        ObjectNode history = Json.MAPPER
+                .createObjectNode()
+                .put("asn", Asn.toLong(request.getNode().getAsn()));
+        ArrayNode versions = history.putArray("versions");
+        for (PolicyChanges.PolicyVersion entry : PolicyChanges.listHistory(request.getRecord())) {
+            ObjectNode version = versions.addObject()
+                    .put("version", entry.version())
+                    .put(
+                            "changed",
+                            entry.changedMillis() == 0
+                                    ? null
+                                    : Instant.ofEpochMilli(entry.changedMillis())
+                                            .toString());
+            for (PolicyList list : PolicyList.values()) {
+                version.set(list.getFieldName(), JsonValues.toSortedArray(list.getAsns(entry.policy())));
+            }
+        }
+        return history;
     }
 
     private CompletableFuture<ObjectNode> suggestPolicy(ApiRequest request) {
         request.getQuery().checkNames();
-        Prover prover = request.getNode().getProver();
-        Policy current = prover.getStatus().epoch() == 0 ? createEmptyPolicy(prover) : prover.getPolicy();
+        Policy current = States.getPolicy(findBaseRecord(request));
         return PolicyAdvisor.create(request.getNode(), current, services).thenApply(advisor -> {
             Policy suggested = advisor.suggestPolicy();
             ObjectNode suggestion = Json.MAPPER.createObjectNode();
-            suggestion.set("policy", formatPolicy(suggested, request));
+            suggestion.set("policy", PolicyJson.toJson(suggested));
             suggestion.set("changes", PolicyChange.compare(current, suggested).toJson());
             suggestion.set("absent_neighbors", JsonValues.toSortedArray(advisor.findAbsentNeighbors()));
             return suggestion.putPOJO("neighbors", advisor.listNeighbors());
         });
     }
 
-    private static Policy createEmptyPolicy(Prover prover) {
-        return new Policy(prover.getAsn(), new int[0], new int[0], new int[0]);
+    /** A host that lacks the log's commitment has no policy to compare with. */
+    private static NetworkState findBaseRecord(ApiRequest request) {
+        return request.getNode().getProver().getView().status() == StateStatus.COMMITMENT_LOST
+                ? NetworkState.newBuilder().setAsn(request.getNode().getAsn()).build()
+                : request.getRecord();
     }
 
     private CompletableFuture<?> changePolicy(ApiRequest request, boolean isReplacement) throws IOException {
-        Query query = request.getQuery();
-        query.checkNames("dry_run", "force", "limit");
-        Node node = request.getNode();
-        PolicyChange change = PolicyChange.read(request.readBody(JsonNode.class), node.getAsn());
-        if (isReplacement && !isComplete(change)) {
+        request.getQuery().checkNames("dry_run", ApiRequest.FORCE, "limit", EXPECTED_VERSION);
+        PolicyChange change = PolicyChange.read(
+                request.readBody(JsonNode.class), request.getNode().getAsn());
+        boolean isComplete = Arrays.stream(PolicyList.values()).allMatch(change::isReplaced);
+        if (isReplacement && !isComplete) {
             throw new BadInputException("PUT needs providers, peers and customers; PATCH keeps the lists it omits");
         }
+        return applyEdit(request, isComplete, state -> {
+            if (!state.hasPolicy() && !change.isReplaced(PolicyList.PROVIDERS)) {
+                throw new BadInputException(Asn.format(state.getAsn())
+                        + " has no policy to edit yet; the first one must set providers, if only to the empty list");
+            }
+            return change.apply(States.getPolicy(state));
+        });
+    }
+
+    private CompletableFuture<?> rollBackPolicy(ApiRequest request) {
+        request.getQuery().checkNames("version", "dry_run", ApiRequest.FORCE, "limit", EXPECTED_VERSION);
+        Long version = findVersion(request, "version");
+        if (version == null) {
+            throw new BadInputException("query parameter version is missing");
+        }
+        return applyEdit(request, false, state -> PolicyChanges.getEarlierPolicy(state, version));
+    }
+
+    private static @Nullable Long findVersion(ApiRequest request, String name) {
+        return request.getQuery().findValue(name, text -> {
+            if (!text.matches("\\d{1,18}")) {
+                throw new BadInputException("'" + JsonValues.abbreviate(text) + "' is not a policy version");
+            }
+            return Long.valueOf(text);
+        });
+    }
+
+    /**
+     * Previews or commits the policy that {@code edit} derives from a record.
+     *
+     * @param isComplete whether {@code edit} gives all three lists, and so needs no readable policy
+     */
+    private CompletableFuture<?> applyEdit(
+            ApiRequest request, boolean isComplete, Function<NetworkState, Policy> edit) {
+        Query query = request.getQuery();
         int maxRouteCount = query.getCount("limit", DEFAULT_PREVIEW_COUNT, MAX_PREVIEW_COUNT);
-        boolean isForced = query.getFlag("force");
-        if (query.getFlag("dry_run")) {
-            return previewChange(node, change, maxRouteCount);
+        Long expectedVersion = findVersion(request, EXPECTED_VERSION);
+        Function<NetworkState, Policy> checkedEdit = state -> {
+            PolicyChanges.checkVersion(state, expectedVersion);
+            return edit.apply(state);
+        };
+        if (!isComplete && request.getNode().getProver().getView().status() == StateStatus.COMMITMENT_LOST) {
+            throw new BadInputException(Asn.format(request.getNode().getAsn())
+                    + " has no readable policy to edit; set providers, peers and customers together");
         }
-        if (isForced) {
-            return commitChange(node.getProver(), change);
+        boolean isDryRun = query.getFlag("dry_run");
+        if (query.getFlag(ApiRequest.FORCE) && !isDryRun) {
+            return commitEdit(request, isComplete, checkedEdit);
         }
-        return previewChange(node, change, maxRouteCount)
-                .<ApiResponse>thenCompose(preview -> preview.hasNonNull(REFUSAL_FIELD)
+        NetworkState base = findBaseRecord(request);
+        CompletableFuture<ObjectNode> report =
+                previewChange(request.getNode(), base, checkedEdit.apply(base), maxRouteCount);
+        return isDryRun
+                ? report
+                : report.<ApiResponse>thenCompose(preview -> preview.hasNonNull(REFUSAL_FIELD)
                         ? CompletableFuture.completedFuture(createRefusal(preview))
-                        : commitChange(node.getProver(), change)
-                                .thenApply(report -> ApiResponse.ofJson(HttpResponseStatus.OK, report)));
+                        : commitEdit(request, isComplete, checkedEdit));
     }
 
     private static ApiResponse createRefusal(ObjectNode preview) {
@@ -110,72 +178,40 @@ record PolicyEndpoints(NodeServices services) {
                                 + ". If that is intended, repeat the change with --force, or force=true in the API"));
     }
 
-    private static CompletableFuture<ObjectNode> commitChange(Prover prover, PolicyChange change) {
-        ProverStatus status = prover.getStatus();
-        AtomicReference<Policy> base = new AtomicReference<>(findBasePolicy(prover, status, change));
-        CompletableFuture<Integer> epoch = prover.computePolicy(
-                () -> {
-                    // An earlier change may have committed a policy since this one arrived.
-                    Policy current = findBasePolicy(prover, prover.getStatus(), change);
-                    base.set(current);
-                    return change.apply(current);
-                },
-                status.epoch() == 0 ? null : findNamedCustomers(change));
-        return epoch.thenApplyAsync(
-                acknowledged -> createReport(requireNonNull(base.get()), change, acknowledged, false)
-                        .put("replicated", prover.isReplicated()));
-    }
-
-    /** Returns null if {@code change} replaces the list. */
-    private static int @Nullable [] findNamedCustomers(PolicyChange change) {
-        PolicyList list = PolicyList.CUSTOMERS;
-        return change.isReplaced(list)
-                ? null
-                : IntStream.concat(IntStream.of(change.getAdded(list)), IntStream.of(change.getRemoved(list)))
-                        .filter(asn -> asn != 0)
-                        .toArray();
-    }
-
-    private static boolean isComplete(PolicyChange change) {
-        return Arrays.stream(PolicyList.values()).allMatch(change::isReplaced);
-    }
-
-    /**
-     * Returns the policy to which {@code change} applies. A node that cannot read its policy takes only a change that
-     * gives every list, unless it never had one: the omitted lists would be erased.
-     */
-    private static Policy findBasePolicy(Prover prover, ProverStatus status, PolicyChange change) {
-        boolean isFirstPolicy = status.state() == ProverStatus.State.NO_POLICY;
-        if (status.epoch() == 0 && (isFirstPolicy ? change.isReplaced(PolicyList.PROVIDERS) : isComplete(change))) {
-            return createEmptyPolicy(prover);
-        }
-        if (isFirstPolicy) {
-            throw new BadInputException(Asn.format(prover.getAsn())
-                    + " has no policy to edit yet; the first one must set providers, if only to the empty list");
-        }
-        if (status.state() == ProverStatus.State.COMMITMENT_LOST) {
-            throw new BadInputException(Asn.format(prover.getAsn())
-                    + " has no readable policy to edit; set providers, peers and customers together");
-        }
-        return prover.getPolicy();
+    private static CompletableFuture<ApiResponse> commitEdit(
+            ApiRequest request, boolean isComplete, Function<NetworkState, Policy> edit) {
+        // An update runs again if another write gets in first. The last run gives the report.
+        AtomicReference<@Nullable ObjectNode> report = new AtomicReference<>();
+        Change.Update update = (state, context) -> {
+            Policy policy = edit.apply(state);
+            report.set(createReport(state, policy, false));
+            return PolicyChanges.replacePolicy(state, policy, context.wallMillis());
+        };
+        return request.submitChange(
+                        new Change(isComplete ? Change.Kind.WHOLE_POLICY : Change.Kind.ORDINARY, update, false))
+                .thenApply(receipt -> ApiResponse.ofJson(
+                        HttpResponseStatus.OK,
+                        requireNonNull(report.get())
+                                .put("epoch", receipt.epoch())
+                                .put("version", receipt.policyVersion())
+                                .put("replicated", true)));
     }
 
     /** Returns the report of a dry run, which has a {@code refusal} if the change needs {@code force}. */
-    private CompletableFuture<ObjectNode> previewChange(Node node, PolicyChange change, int maxRouteCount) {
-        ProverStatus status = node.getProver().getStatus();
-        Policy base = findBasePolicy(node.getProver(), status, change);
-        Policy proposed = change.apply(base);
+    private CompletableFuture<ObjectNode> previewChange(
+            Node node, NetworkState state, Policy proposed, int maxRouteCount) {
+        Policy base = States.getPolicy(state);
         return node.getVerifier()
                 .previewPolicy(proposed, MAX_PREVIEW_COUNT)
                 .thenCombineAsync(PolicyAdvisor.create(node, base, services), (preview, advisor) -> {
                     List<PolicyAdvisor.Exposure> exposures = advisor.findExposures(proposed);
                     ChangeCheck check = new ChangeCheck(
-                            status.epoch() == 0 ? null : base,
+                            state.hasPolicy() ? base : null,
                             proposed,
                             advisor,
                             preview,
                             services.getRouters(node.getAsn()));
-                    return addPreview(createReport(base, change, status.epoch(), true), preview, maxRouteCount)
+                    return addPreview(createReport(state, proposed, true), preview, maxRouteCount)
                             .put(REFUSAL_FIELD, check.findRefusal())
                             .put("exposed_route_group_count", exposures.size())
                             .putPOJO(
@@ -184,12 +220,13 @@ record PolicyEndpoints(NodeServices services) {
                 });
     }
 
-    private static ObjectNode createReport(Policy base, PolicyChange change, int epoch, boolean isDryRun) {
-        Policy changed = change.apply(base);
+    private static ObjectNode createReport(NetworkState state, Policy changed, boolean isDryRun) {
+        Policy base = States.getPolicy(state);
         ObjectNode report = Json.MAPPER
                 .createObjectNode()
                 .put("asn", Asn.toLong(base.asn()))
-                .put("epoch", epoch)
+                .put("epoch", state.getCommitment().getEpoch())
+.put("version", state.getPolicy().getVersion())
                 .put("dry_run", isDryRun);
         report.set("changes", PolicyChange.compare(base, changed).toJson());
         ObjectNode counts = report.putObject("counts");

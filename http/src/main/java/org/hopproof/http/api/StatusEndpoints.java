@@ -12,15 +12,18 @@ import java.util.stream.Collectors;
 import org.hopproof.core.Labels;
 import org.hopproof.core.path.Asn;
 import org.hopproof.leaks.LeakCounts;
+import org.hopproof.log.directory.Directory;
 import org.hopproof.node.Host;
 import org.hopproof.node.Node;
 import org.hopproof.prover.CommittedPolicy;
 import org.hopproof.prover.Prover;
 import org.hopproof.prover.ProverStatus;
+import org.hopproof.prover.state.AccessFile;
+import org.hopproof.prover.state.StateView;
+import org.hopproof.prover.state.proto.NetworkState;
 import org.hopproof.prover.store.Access;
-import org.hopproof.prover.store.ProviderClaim;
+import org.hopproof.router.enforcement.Enforcement;
 import org.hopproof.router.session.RouterStatus;
-import org.jspecify.annotations.Nullable;
 
 /** Health, status and metrics. Thread-safe. */
 record StatusEndpoints(
@@ -72,20 +75,6 @@ record StatusEndpoints(
         return counts;
     }
 
-    private @Nullable String findBudgetAction(Node node) {
-        if (host.findBudgets() == null) {
-            return null;
-        }
-        return switch (node.getBudget().createReport().parseStatus()) {
-            case LEDGER_LOST ->
-                "the ledger of the privacy budget was lost or rolled back, so questions without a link token are"
-                        + " refused; run 'hopproof budget reset'";
-            case LEDGER_FAILED ->
-                "the ledger of the privacy budget cannot be written, so questions without a link token are refused;"
-                        + " check the disk of the data directory";
-            default -> null;
-        };
-    }
 
     /** Only the operator learns what the policy lacks. */
     private List<String> findRouterWarnings(ApiRequest request, List<RouterStatus> routers) {
@@ -106,15 +95,15 @@ record StatusEndpoints(
         EnforcementEndpoints enforcement = new EnforcementEndpoints(host, services.enforcement(), services.leaks());
         int ownAsn = request.getNode().getAsn();
         warnings.addAll(new EnforcementHealth(enforcement.getRouterStatuses(ownAsn))
-                .findWarnings(enforcement.findUnconfirmedPartners(ownAsn)));
-        if (services.enforcement().getSettings().isLost(ownAsn)) {
-            warnings.add(EnforcementEndpoints.LOST_SETTINGS_MESSAGE);
+                .findWarnings());
+        StateView view = request.getNode().getProver().getView();
+        if (Enforcement.lacksSettings(view) && !services.enforcement().getRouters(ownAsn).isEmpty()) {
+            warnings.add("this host lacks the current enforcement settings, so it rejects no route");
         }
         List<Long> unlisted =
                 RouterSummary.findUnlistedNeighbors(request.getNode().getProver(), routers);
         if (!unlisted.isEmpty()
-                && request.getAccess() == Access.OPERATOR
-                && host.getProvers().isSecretsVersionConfirmed(request.getNode().getProver())) {
+                && isConfirmedOperator(request)) {
             String names = unlisted.stream()
                     .limit(MAX_NAMED_NEIGHBOR_COUNT)
                     .map(asn -> "AS" + asn)
@@ -128,15 +117,18 @@ record StatusEndpoints(
     /** Only the operator learns what contradicts the policy. */
     private CompletableFuture<NetworkStatus> checkNetwork(ApiRequest request) {
         request.getQuery().checkNames();
-        Prover prover = request.getNode().getProver();
-        CommittedPolicy current = prover.findCurrent();
-        if (current == null
-                || request.getAccess() != Access.OPERATOR
-                || !host.getProvers().isSecretsVersionConfirmed(prover)) {
+        CommittedPolicy current = request.getNode().getProver().findCurrent();
+        if (current == null || !isConfirmedOperator(request)) {
             return CompletableFuture.completedFuture(getNetworkStatus(request, List.of()));
         }
         return policies.findWarnings(request.getNode(), current.policy())
                 .thenApplyAsync(warnings -> getNetworkStatus(request, warnings));
+    }
+
+    private boolean isConfirmedOperator(ApiRequest request) {
+        return request.getAccess() == Access.OPERATOR
+                && Dispatcher.areCredentialsConfirmed(
+                        request.getNode().getProver().getView(), host.getClock());
     }
 
     private NetworkStatus getNetworkStatus(ApiRequest request, List<String> policyWarnings) {
@@ -154,10 +146,15 @@ record StatusEndpoints(
                 .forEach(hop -> warnings.add(
                         "a route may leak, but the privacy budget of AS" + hop.asn() + " refuses the answer about AS"
                                 + hop.subject() + "; ask its operator to run 'hopproof budget show'"));
-        CommittedPolicy current = node.getProver().findCurrent();
-        if (request.getAccess() == Access.OPERATOR
-                && current != null
-                && current.getMetadata().providerClaim() == ProviderClaim.SUSPENDED) {
+        StateView view = node.getProver().getView();
+        NetworkState state = view.cached();
+        Directory directory = view.logView().directory();
+        if (state != null && request.getAccess() == Access.OPERATOR) {
+            warnings.addAll(node.getProver().listWarnings());
+            warnings.addAll(RecordWarnings.findWarnings(
+                    state, directory, host.getProvers().getAccessFile().resolveSibling(AccessFile.RECOVERY_KEY_NAME)));
+        }
+        if (state != null && request.getAccess() == Access.OPERATOR && state.getIsClaimSuspended()) {
             warnings.add("the commitment does not exclude providers outside the directory, so an unlisted ASN can"
                     + " hide a leak; see 'hopproof policy reset-claim'");
         }
@@ -166,7 +163,7 @@ record StatusEndpoints(
                 Labels.format(request.getAccess()),
                 Labels.format(status.state()),
                 status.epoch(),
-                status.operatorAction() != null ? status.operatorAction() : findBudgetAction(node),
+                status.operatorAction(),
                 warnings,
                 node.getReceivedQuestionCount(),
                 leaks.routeCount(),
@@ -175,8 +172,8 @@ record StatusEndpoints(
                 leaks.openIncidentCount(),
                 leaks.unknownIncidentCount(),
                 blockedHops,
-                node.getProver().getHosts(),
-                node.getProver().isReplicated(),
+                state == null ? List.of() : NetworkStatus.listHosts(state, directory, host.getIdentity().getFingerprint()),
+                true,
                 host.getProvers().getSealingStatus(node.getProver()),
                 routers.stream()
                         .map(router -> new NetworkStatus.Router(

@@ -59,7 +59,8 @@ export class ChangeTracker {
   async pollReport(session) {
     const revision = this.revision;
     const unansweredChanges = [...this.pendingChanges.values()].filter((change) => change.hasNoResponse);
-    const report = await requestNetwork(session, this.name);
+    // The page also works while the log is down, and its status shows that.
+    const report = await requestNetwork(session, `${this.name}?allow_outdated=true`);
     if (revision !== this.revision) {
       return;
     }

@@ -52,9 +52,8 @@ function formatAge(seconds) {
 function createNetworkRows({ state, epoch, received_questions, hosts }) {
   /** @type {Row[]} */
   const hostRows = hosts.map((host) => {
-    const name = host.is_local ? "This host" : host.address;
-    const condition = !host.is_reachable ? "unreachable" : host.is_current ? "current" : "behind";
-    return [name, `${host.is_committer ? "committer" : "standby"}, ${condition}`, condition === "current" ? "valid" : "invalid"];
+    const name = host.is_local ? "This host" : (host.address ?? host.fingerprint.slice(0, 16));
+    return host.is_bound ? [name, "joined", "valid"] : [name, "not started yet", "invalid"];
   });
   return [
     ["State", formatLabel(state), state === "ready" ? "valid" : "invalid"],

@@ -229,6 +229,7 @@ paths:
     get:
       operationId: getPolicy
       summary: The committed policy (operator)
+      parameters: [$ref: "#/components/parameters/AllowOutdated"]
       responses:
         "200":
           description: The policy and its epoch
@@ -237,7 +238,7 @@ paths:
     put:
       operationId: replacePolicy
       summary: Replaces all three lists (operator)
-      parameters: [$ref: "#/components/parameters/DryRun", $ref: "#/components/parameters/Force", $ref: "#/components/parameters/Limit"]
+      parameters: [$ref: "#/components/parameters/DryRun", $ref: "#/components/parameters/Force", $ref: "#/components/parameters/Limit", $ref: "#/components/parameters/ExpectedVersion"]
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/Policy"}}}
@@ -248,13 +249,92 @@ paths:
     patch:
       operationId: changePolicy
       summary: Edits the lists atomically; an omitted list stays as it is (operator)
-      parameters: [$ref: "#/components/parameters/DryRun", $ref: "#/components/parameters/Force", $ref: "#/components/parameters/Limit"]
+      parameters: [$ref: "#/components/parameters/DryRun", $ref: "#/components/parameters/Force", $ref: "#/components/parameters/Limit", $ref: "#/components/parameters/ExpectedVersion"]
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/PolicyChange"}}}
       responses:
         "200": {$ref: "#/components/responses/PolicyReport"}
         "409": {$ref: "#/components/responses/PolicyRefusal"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/networks/{asn}/policy/history:
+    parameters: [$ref: "#/components/parameters/Asn"]
+    get:
+      operationId: getPolicyHistory
+      summary: The last 20 policies, newest first (operator)
+      parameters: [$ref: "#/components/parameters/AllowOutdated"]
+      responses:
+        "200":
+          description: The versions
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  asn: {$ref: "#/components/schemas/Asn"}
+                  versions:
+                    type: array
+                    items:
+                      type: object
+                      properties:
+                        version: {type: integer, format: int64}
+                        changed: {type: string, format: date-time, nullable: true, description: Null for an imported policy}
+                        providers: {$ref: "#/components/schemas/Asns"}
+                        peers: {$ref: "#/components/schemas/Asns"}
+                        customers: {$ref: "#/components/schemas/Asns"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/networks/{asn}/policy/rollback:
+    parameters: [$ref: "#/components/parameters/Asn"]
+    post:
+      operationId: rollBackPolicy
+      summary: Commits the lists of an earlier version as a new one (operator)
+      parameters:
+        - {name: version, in: query, required: true, schema: {type: integer, format: int64}}
+        - $ref: "#/components/parameters/DryRun"
+        - $ref: "#/components/parameters/Force"
+        - $ref: "#/components/parameters/Limit"
+        - $ref: "#/components/parameters/ExpectedVersion"
+      responses:
+        "200": {$ref: "#/components/responses/PolicyReport"}
+        "409": {$ref: "#/components/responses/PolicyRefusal"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/networks/{asn}/conflict:
+    parameters: [$ref: "#/components/parameters/Asn"]
+    get:
+      operationId: compareRecords
+      summary: How this host's record differs from the log's, in the state conflict (operator)
+      responses:
+        "200":
+          description: The differences; none in any other state
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  asn: {$ref: "#/components/schemas/Asn"}
+                  state: {type: string}
+                  differences:
+                    type: array
+                    items:
+                      type: object
+                      description: Both lists are empty for a secret
+                      properties:
+                        field: {type: string}
+                        only_host: {type: array, items: {type: string}}
+                        only_log: {type: array, items: {type: string}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/networks/{asn}/conflict/resolve:
+    parameters: [$ref: "#/components/parameters/Asn"]
+    post:
+      operationId: resolveConflict
+      summary: Keeps one of the two records whole, and counts the budget as spent (operator)
+      requestBody:
+        required: true
+        content: {application/json: {schema: {type: object, required: [keep], properties: {keep: {type: string, enum: [host, log]}}}}}
+      responses:
+        "200":
+          description: The epoch and the policy's version afterwards
+          content: {application/json: {schema: {type: object, properties: {asn: {type: integer}, epoch: {type: integer}, version: {type: integer, format: int64}}}}}
         default: {$ref: "#/components/responses/Error"}
   /v1/networks/{asn}/policy/suggestion:
     parameters: [$ref: "#/components/parameters/Asn"]
@@ -271,6 +351,7 @@ paths:
     get:
       operationId: getBudget
       summary: What is spent, and by whom (operator)
+      parameters: [$ref: "#/components/parameters/AllowOutdated"]
       responses:
         "200": {$ref: "#/components/responses/Budget"}
         default: {$ref: "#/components/responses/Error"}
@@ -279,9 +360,8 @@ paths:
     post:
       operationId: enableSealing
       summary: Commits an epoch with sealed answers (operator)
-      description: >-
-        Read the tokens again afterwards, and load their second halves into the routers. Responds with status 503 and
-        changes nothing while another host of the network has not reported its version.
+      parameters: [$ref: "#/components/parameters/Force"]
+      description: Read the tokens again afterwards, and load their second halves into the routers.
       responses:
         "200": {$ref: "#/components/responses/Epoch"}
         default: {$ref: "#/components/responses/Error"}
@@ -290,6 +370,7 @@ paths:
     post:
       operationId: disableSealing
       summary: Commits an epoch without sealed answers (operator)
+      parameters: [$ref: "#/components/parameters/Force"]
       description: Read the tokens again afterwards, and load them into the routers without the second halves.
       responses:
         "200": {$ref: "#/components/responses/Epoch"}
@@ -299,7 +380,7 @@ paths:
     post:
       operationId: resetProviderClaim
       summary: Commits an epoch that excludes providers outside the directory (operator)
-      description: Responds with status 503 and changes nothing while another host of the network has not reported its version.
+      parameters: [$ref: "#/components/parameters/Force"]
       responses:
         "200": {$ref: "#/components/responses/Epoch"}
         default: {$ref: "#/components/responses/Error"}
@@ -338,6 +419,7 @@ paths:
     put:
       operationId: setBudgetSettings
       summary: Overrides the configured limits (operator)
+      parameters: [$ref: "#/components/parameters/Force"]
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/BudgetSettings"}}}
@@ -347,6 +429,7 @@ paths:
     delete:
       operationId: clearBudgetSettings
       summary: Returns to the configured limits (operator)
+      parameters: [$ref: "#/components/parameters/Force"]
       responses:
         "200": {$ref: "#/components/responses/Budget"}
         default: {$ref: "#/components/responses/Error"}
@@ -355,6 +438,7 @@ paths:
     get:
       operationId: getLinkTokens
       summary: The link token communities of each neighbor (operator)
+      parameters: [$ref: "#/components/parameters/AllowOutdated"]
       responses:
         "200": {$ref: "#/components/responses/LinkTokens"}
         default: {$ref: "#/components/responses/Error"}
@@ -363,6 +447,7 @@ paths:
     post:
       operationId: rotateTokenKey
       summary: Draws a new token key (operator)
+      parameters: [$ref: "#/components/parameters/Force"]
       requestBody:
         required: false
         content: {application/json: {schema: {$ref: "#/components/schemas/Rotation"}}}
@@ -374,8 +459,7 @@ paths:
     get:
       operationId: getEnforcement
       summary: The mode, the limit, the exemptions and the counts of each BGP router
-      parameters:
-        - {name: allow_outdated, in: query, description: Returns settings that may lack a change instead of status 503, schema: {type: boolean, default: false}}
+      parameters: [$ref: "#/components/parameters/AllowOutdated"]
       responses:
         "200": {$ref: "#/components/responses/Enforcement"}
         default: {$ref: "#/components/responses/Error"}
@@ -470,12 +554,14 @@ components:
     Prefix: {name: prefix, in: query, description: "Matches this prefix and more specific ones, in present routes and in the example of an ended incident", schema: {type: string}}
     Cursor: {name: cursor, in: query, description: The next_cursor of the page before, schema: {type: string}}
     DryRun: {name: dry_run, in: query, description: Evaluates the change and commits nothing, schema: {type: boolean, default: false}}
-    Force: {name: force, in: query, description: Commits a change that has a refusal, schema: {type: boolean, default: false}}
+    AllowOutdated: {name: allow_outdated, in: query, description: Reads the host's last record without a sync with the log, schema: {type: boolean, default: false}}
+    ExpectedVersion: {name: expected_version, in: query, description: Refuses the change with status 409 unless the policy has this version; 0 for none, schema: {type: integer, format: int64}}
+    Force: {name: force, in: query, description: Commits a change that has a refusal or whose bundle no relay takes, schema: {type: boolean, default: false}}
     Limit: {name: limit, in: query, description: The most routes that a dry run lists, schema: {type: integer, minimum: 0, maximum: 10000, default: 100}}
   responses:
     Epoch:
       description: The epoch that holds the change
-      content: {application/json: {schema: {type: object, properties: {asn: {type: integer}, epoch: {type: integer}, replicated: {type: boolean}}}}}
+      content: {application/json: {schema: {type: object, properties: {asn: {type: integer}, epoch: {type: integer}, replicated: {type: boolean, deprecated: true, description: Always true where present}}}}}
     Error:
       description: >-
         400 bad input, 401 no valid credential, 403 operator credential needed or foreign origin, 404 no such path or
@@ -552,8 +638,8 @@ components:
         router_modes: {type: object, additionalProperties: {$ref: "#/components/schemas/Mode"}}
         max_unrouted_prefixes: {type: integer}
         exemptions: {type: array, items: {$ref: "#/components/schemas/Exemption"}}
-        replicated: {type: boolean}
-        may_be_outdated: {type: boolean, description: The settings may lack a change. The mode is then report_only whatever was set}
+        replicated: {type: boolean, deprecated: true, description: Always true where present}
+        may_be_outdated: {type: boolean, description: The log has not confirmed the settings in the last 25 s}
         routers: {type: array, items: {$ref: "#/components/schemas/RouterEnforcement"}}
         exemption_matches: {type: boolean, description: "After an addition, whether it covers a leak or a malformed route now"}
     RouterEnforcement:
@@ -744,11 +830,7 @@ components:
       properties:
         asn: {$ref: "#/components/schemas/Asn"}
         epoch: {type: integer, readOnly: true}
-        unreachable_hosts:
-          description: Hosts that may hold a change of customers that this policy lacks. A request with it and customers is refused.
-          type: array
-          items: {type: string}
-          readOnly: true
+        version: {type: integer, format: int64, readOnly: true, description: Rises with each change of any list}
         providers: {$ref: "#/components/schemas/Asns"}
         peers: {$ref: "#/components/schemas/Asns"}
         customers: {$ref: "#/components/schemas/Asns"}
@@ -772,8 +854,9 @@ components:
       properties:
         asn: {$ref: "#/components/schemas/Asn"}
         epoch: {type: integer, description: The new epoch; the current one for a dry run or if only customers change}
+        version: {type: integer, format: int64, description: The new version; the current one for a dry run}
         dry_run: {type: boolean}
-        replicated: {type: boolean, description: False if a standby has not confirmed the change; absent in a dry run}
+        replicated: {type: boolean, deprecated: true, description: Always true where present}
         changes: {$ref: "#/components/schemas/PolicyChange"}
         counts: {$ref: "#/components/schemas/Counts"}
         watched_route_count: {type: integer, format: int64}
@@ -832,10 +915,10 @@ components:
       type: object
       properties:
         asn: {$ref: "#/components/schemas/Asn"}
-        status: {type: string, enum: [open, near_limit, exhausted, tokens_only, ledger_lost, ledger_failed, checkpoint_overdue]}
+        status: {type: string, enum: [open, near_limit, exhausted, tokens_only, checkpoint_overdue]}
         settings: {$ref: "#/components/schemas/BudgetSettings"}
         has_settings_override: {type: boolean}
-        replicated: {type: boolean, description: Whether every standby has confirmed the change; absent from a read}
+        replicated: {type: boolean, deprecated: true, description: Always true where present}
         spent_guess_count: {type: integer}
         effective_guess_limit: {type: integer}
         disclosed_count: {type: integer}
@@ -855,7 +938,7 @@ components:
       properties:
         asn: {$ref: "#/components/schemas/Asn"}
         overlap_end: {type: string, format: date-time, nullable: true}
-        replicated: {type: boolean, description: Whether every standby has confirmed the rotation; absent from a read}
+        replicated: {type: boolean, deprecated: true, description: Always true where present}
         links:
           type: array
           items:
@@ -889,7 +972,7 @@ components:
             properties:
               asn: {type: integer, format: int64}
               subject: {type: integer, format: int64}
-        replicated: {type: boolean, description: Whether every standby has confirmed the last change}
+        replicated: {type: boolean, deprecated: true, description: Always true where present}
         sealing:
           type: object
           properties:
@@ -915,12 +998,10 @@ components:
           items:
             type: object
             properties:
-              address: {type: string}
+              address: {type: string, nullable: true, description: The name that standby add gave it}
               fingerprint: {type: string}
               is_local: {type: boolean}
-              is_committer: {type: boolean}
-              is_reachable: {type: boolean}
-              is_current: {type: boolean}
+              is_bound: {type: boolean, description: Whether it has started and so entered the directory}
     HostStatus:
       type: object
       properties:
@@ -954,11 +1035,7 @@ components:
             host_count: {type: integer}
             unreachable_network_count: {type: integer}
             rejected_message_count: {type: integer, format: int64}
-        replication:
-          type: object
-          properties:
-            partners: {type: object, description: Whether each other host of these networks is up, additionalProperties: {type: boolean}}
-            unreplicated_network_count: {type: integer}
+        cache_failed: {type: boolean, description: Whether the data directory lacks a record that is in effect}
         routers: {$ref: "#/components/schemas/Counts"}
         aspa:
           type: object

@@ -73,7 +73,7 @@ interface NetworkStatus {
   open_incident_count: number;
   unknown_incident_count: number;
   routers: { protocol: string; address: string; is_established: boolean; route_count: number }[];
-  hosts: { address: string; is_local: boolean; is_committer: boolean; is_reachable: boolean; is_current: boolean }[];
+  hosts: { address: string | null; fingerprint: string; is_local: boolean; is_bound: boolean }[];
 }
 
 interface Budget {

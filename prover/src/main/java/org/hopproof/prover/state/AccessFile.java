@@ -25,6 +25,9 @@ import org.jspecify.annotations.Nullable;
  */
 @JsonInclude(JsonInclude.Include.NON_NULL)
 public record AccessFile(int version, byte @Nullable [] keySeed, List<Network> networks) {
+    /** The name under which {@code init} writes the recovery key, beside the host's own file. */
+    public static final String RECOVERY_KEY_NAME = "recovery.key";
+
     private static final int VERSION = 1;
 
     /** @param firstRecord the encoded record of a new network, until the log has a record */

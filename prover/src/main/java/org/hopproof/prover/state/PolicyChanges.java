@@ -1,5 +1,7 @@
 package org.hopproof.prover.state;
 
+import static org.assertj.core.api.Assertions.entry;
+
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.UnaryOperator;
@@ -56,22 +58,35 @@ public final class PolicyChanges {
     public static Change rollBackPolicy(long version, @Nullable Long expectedVersion) {
         return Change.of((state, context) -> {
             checkVersion(state, expectedVersion);
-            checkHasPolicy(state);
-            List<PolicyVersion> history = listHistory(state);
-            Policy policy = history.stream()
-                    .filter(entry -> entry.version() == version)
-                    .findFirst()
-                    .orElseThrow(() -> new BadInputException("the history has no policy version " + version
-                            + "; it has "
-                            + history.stream().map(PolicyVersion::version).toList()))
-                    .policy();
-            return replacePolicy(state, policy, context.wallMillis());
+            return replacePolicy(state, getEarlierPolicy(state, version), context.wallMillis());
         });
+    }
+
+    /** Raises {@link BadInputException} if the history lacks {@code version}. */
+    public static Policy getEarlierPolicy(NetworkState state, long version) {
+        checkHasPolicy(state);
+        List<PolicyVersion> history = listHistory(state);
+        return history.stream()
+                .filter(entry -> entry.version() == version)
+                .findFirst()
+                .orElseThrow(() -> new BadInputException("the history has no policy version " + version + "; it has "
+                        + history.stream().map(PolicyVersion::version).toList()))
+                .policy();
     }
 
     public static Change setSealing(boolean isEnabled) {
         return Change.of((state, context) ->
                 state.toBuilder().setIsSealingEnabled(isEnabled).build());
+    }
+
+    /** Commits a new epoch, whose bundle covers the customers that were added since the last. */
+    public static Change requestEpoch() {
+        return Change.of((state, context) -> {
+            checkHasPolicy(state);
+            return state.toBuilder()
+                    .setCommitment(state.getCommitment().toBuilder().clearInputHash())
+                    .build();
+        });
     }
 
     /** Makes the tree claim again that every provider has a leaf. */
@@ -161,7 +176,8 @@ public final class PolicyChanges {
                 .build();
     }
 
-    private static void checkVersion(NetworkState state, @Nullable Long expectedVersion) {
+    /** Raises {@link VersionMismatchException} unless {@code expectedVersion} is null or the current one. */
+    public static void checkVersion(NetworkState state, @Nullable Long expectedVersion) {
         if (expectedVersion != null && expectedVersion != state.getPolicy().getVersion()) {
             throw new VersionMismatchException(state.getPolicy().getVersion(), expectedVersion);
         }

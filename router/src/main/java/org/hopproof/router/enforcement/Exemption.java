@@ -15,6 +15,7 @@ import java.util.Arrays;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -23,6 +24,7 @@ import org.hopproof.core.path.Asn;
 import org.hopproof.core.path.Update;
 import org.hopproof.formats.text.JsonValues;
 import org.hopproof.formats.text.PrefixText;
+import org.hopproof.prover.state.proto.ExemptionRule;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -80,7 +82,7 @@ public record Exemption(
             @Nullable String expires) {}
 
     /** Throws {@link BadInputException} for the first unusable value. */
-    static Exemption create(Request request, long nowMillis) {
+    public static Exemption create(Request request, long nowMillis) {
         String prefix = null;
         Integer maxLength = request.maxLength();
         if (request.prefix() != null) {
@@ -120,6 +122,30 @@ public record Exemption(
                 leaker,
                 readComment(request.comment()),
                 readExpiry(request.expires(), nowMillis));
+    }
+
+    static Exemption fromRule(ExemptionRule rule) {
+        return new Exemption(
+                rule.getId(),
+                rule.hasPrefix() ? rule.getPrefix() : null,
+                rule.hasMaxLength() ? rule.getMaxLength() : null,
+                rule.hasOrigin() ? Asn.toLong(rule.getOrigin()) : null,
+                rule.hasNeighbor() ? Asn.toLong(rule.getNeighbor()) : null,
+                rule.hasLeaker() ? Asn.toLong(rule.getLeaker()) : null,
+                rule.getComment(),
+                rule.hasExpires() ? rule.getExpires() : null);
+    }
+
+    /** Returns the form that a network's record holds. */
+    public ExemptionRule toRule() {
+        ExemptionRule.Builder rule = ExemptionRule.newBuilder().setId(id).setComment(comment);
+        Optional.ofNullable(prefix).ifPresent(rule::setPrefix);
+        Optional.ofNullable(maxLength).ifPresent(rule::setMaxLength);
+        Optional.ofNullable(origin).map(Long::intValue).ifPresent(rule::setOrigin);
+        Optional.ofNullable(neighbor).map(Long::intValue).ifPresent(rule::setNeighbor);
+        Optional.ofNullable(leaker).map(Long::intValue).ifPresent(rule::setLeaker);
+        Optional.ofNullable(expires).ifPresent(rule::setExpires);
+        return rule.build();
     }
 
     private static @Nullable Long readAsn(String field, @Nullable JsonNode value) {

@@ -1,0 +1,16 @@
+package org.hopproof.cli.operator;
+
+/** For a read of a network's record. */
+final class OutdatedOption {
+    @Option(names = "--allow-outdated", description = "Reads the host's last record, which needs no log.")
+    private boolean isAllowed;
+
+    boolean isAllowed() {
+        return isAllowed;
+    }
+
+    /** {@code path} must have no query yet. */
+    String appendTo(String path) {
+        return isAllowed ? path + "?allow_outdated=true" : path;
+    }
+}

@@ -1,0 +1,32 @@
+package org.hopproof.http.api;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.hopproof.log.directory.Directory;
+import org.hopproof.prover.state.proto.NetworkState;
+import org.hopproof.prover.state.proto.Writer;
+
+/** What the operator should know about the keys that a network's record lists. */
+final class RecordWarnings {
+    private RecordWarnings() {}
+
+    /** @param recoveryKeyFile where {@code init} writes the recovery key */
+    static List<String> findWarnings(NetworkState state, Directory directory, Path recoveryKeyFile) {
+        List<String> warnings = new ArrayList<>();
+        if (state.getWritersList().stream().noneMatch(writer -> writer.getRole() == Writer.Role.RECOVERY)) {
+            warnings.add("the network has no recovery key; run 'hopproof recovery-key create'");
+        } else if (Files.exists(recoveryKeyFile)) {
+            warnings.add("the recovery key is on this machine; move " + recoveryKeyFile + " to a safe place off it");
+        }
+        for (NetworkStatus.Host host : NetworkStatus.listHosts(state, directory, null)) {
+            if (!host.isBound()) {
+                warnings.add("the host " + Objects.requireNonNullElse(host.address(), host.fingerprint())
+                        + " has not started yet; start it, or run 'hopproof standby remove'");
+            }
+        }
+        return warnings;
+    }
+}
