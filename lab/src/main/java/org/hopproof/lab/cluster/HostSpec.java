@@ -1,5 +1,7 @@
 package org.hopproof.lab.cluster;
 
+import org.hopproof.prover.state.proto.NetworkState;
+import org.hopproof.prover.state.States;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import it.unimi.dsi.fastutil.HashCommon;
@@ -8,14 +10,10 @@ import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import org.hopproof.core.crypto.Sha256;
-import org.hopproof.core.policy.Policy;
 import org.hopproof.gateway.client.ClientProfile;
 import org.hopproof.log.directory.NetworkKeys;
 import org.hopproof.net.Address;
 import org.hopproof.net.Fingerprint;
-import org.hopproof.net.HostRecord;
-import org.hopproof.prover.store.StoredNetwork;
-import org.jspecify.annotations.Nullable;
 
 /**
  * One provisioned host. The keys and credentials of its own networks derive from {@code secret}, which opens no other
@@ -31,7 +29,6 @@ public record HostSpec(
         Address peerAddress,
         Address streamAddress,
         Address httpAddress,
-        Address replicationAddress,
         Fingerprint fingerprint,
         int[] asns,
         byte[] secret,
@@ -45,13 +42,12 @@ public record HostSpec(
             String name,
             Address streamAddress,
             Address httpAddress,
-            Address replicationAddress,
             Fingerprint fingerprint) {}
 
     /** Returns the hosts of one of {@link #asns}: this one, then its standbys. */
     public List<Endpoint> listHosts(int asn) {
         List<Endpoint> hosts = new ArrayList<>(
-                List.of(new Endpoint(name, streamAddress, httpAddress, replicationAddress, fingerprint)));
+                List.of(new Endpoint(name, streamAddress, httpAddress, fingerprint)));
         int offset = HashCommon.murmurHash3(asn) >>> 1;
         for (int standby = 0; standby < standbyCount; standby++) {
             hosts.add(standbyHosts.get((offset % standbyHosts.size() + standby) % standbyHosts.size()));
@@ -86,20 +82,19 @@ public record HostSpec(
 
     /** Returns the link token of {@code asn} for each of {@code neighborAsns}, before any key rotation or change of sealing. */
     public LinkToken[] deriveLinkTokens(int asn, int... neighborAsns) {
-        return LinkToken.derive(createStoredNetwork(asn, null), neighborAsns);
+        return LinkToken.derive(createEmptyRecord(asn), neighborAsns);
     }
 
-    StoredNetwork createStoredNetwork(int asn, @Nullable Policy initialPolicy) {
-        StoredNetwork network = StoredNetwork.create(
-                asn,
-                deriveKeys(asn),
-                createRouterProfile(asn).credential(),
-                createOperatorProfile(asn).credential(),
-                initialPolicy);
-        List<HostRecord> hosts = listHosts(asn).stream()
-                .map(host -> new HostRecord(host.replicationAddress(), host.fingerprint()))
-                .toList();
-        return network.withSecrets(network.secrets().withHosts(hosts), null).withInitialSealing(isInitiallySealing);
+    /** Returns the first record of {@code asn}, without a policy or a writer. */
+    NetworkState createEmptyRecord(int asn) {
+        return States.create(
+                        asn,
+                        deriveKeys(asn),
+                        createRouterProfile(asn).credential(),
+                        createOperatorProfile(asn).credential())
+                .toBuilder()
+                .setIsSealingEnabled(isInitiallySealing)
+                .build();
     }
 
     private List<ClientProfile> createProfiles(int asn, String purpose) {

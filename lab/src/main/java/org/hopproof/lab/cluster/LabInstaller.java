@@ -49,7 +49,7 @@ record LabInstaller(LabFiles files, LabOptions options) {
                     + getHostCount(topology, options) + " and " + options.relayCount);
         }
         Provisioner.checkCounts(topology, getHostCount(topology, options), options.replicaCount, options.standbyCount);
-        return 4 * getHostCount(topology, options) + options.replicaCount + options.relayCount;
+        return 3 * getHostCount(topology, options) + options.replicaCount + options.relayCount;
     }
 
     private static int getHostCount(Topology topology, LabOptions options) {
@@ -89,7 +89,7 @@ record LabInstaller(LabFiles files, LabOptions options) {
     int installTopology(Topology topology, PortBlock ports) throws IOException {
         int hostCount = getHostCount(topology, options);
         List<HostAddresses> hosts = Stream.generate(() -> new HostAddresses(
-                        takeAddress(ports), takeAddress(ports), takeAddress(ports), takeAddress(ports)))
+                        takeAddress(ports), takeAddress(ports), takeAddress(ports)))
                 .limit(hostCount)
                 .toList();
         List<Address> replicas = Stream.generate(() -> takeAddress(ports))

@@ -59,7 +59,7 @@ public final class LabProcess {
         this.files = files;
         this.name = name;
         layout = Manifest.load(files).layout();
-        injector = new FaultInjector(name, layout.mapAllAddresses());
+        injector = new FaultInjector(name, layout.mapProcessNames());
     }
 
     /** Takes the lab's directory and the name of the process. It never returns. */

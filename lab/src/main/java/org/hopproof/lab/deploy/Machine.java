@@ -18,7 +18,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * One line of a machine list: {@code ADDRESS[:PORT] [host] [log] [relay] [site=NAME]}. The machine uses five consecutive ports.
+ * One line of a machine list: {@code ADDRESS[:PORT] [host] [log] [relay] [site=NAME]}. The machine uses four consecutive ports.
  *
  * @param id the first field as written, by which commands select the machine
  * @param site a host uses the relays of its own site
@@ -29,7 +29,7 @@ public record Machine(String id, Address firstAddress, List<ProcessKind> kinds, 
             + "(?:host|machine|server|node|ip|name|address|list|fqdn)(?:e?s)?:?(?:[\\s,;\"].*)?");
     static final String SITE_PREFIX = "site=";
     private static final int DEFAULT_FIRST_PORT = 8471;
-    private static final int PORT_COUNT = 5;
+    private static final int PORT_COUNT = 4;
     private static final int MAX_MACHINE_COUNT = 100_000;
 
     public static List<Machine> readList(Path file) throws IOException {
@@ -95,7 +95,7 @@ public record Machine(String id, Address firstAddress, List<ProcessKind> kinds, 
     }
 
     HostAddresses getHostAddresses() {
-        return new HostAddresses(getAddress(1), getAddress(2), getAddress(3), getAddress(4));
+        return new HostAddresses(getAddress(1), getAddress(2), getAddress(3));
     }
 
     private Address getAddress(int portOffset) {

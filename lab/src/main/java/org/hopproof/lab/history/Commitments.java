@@ -1,5 +1,8 @@
 package org.hopproof.lab.history;
 
+import java.util.Collections;
+import java.util.stream.Stream;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
@@ -25,7 +28,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * What the operators' side of a history says about each epoch. An acknowledged epoch holds the acknowledged policy.
  * Any other may hold the policy of any attempt that was not acknowledged; citations narrow that choice, so all
- * verdicts must agree on it. Not thread-safe.
+ * verdicts must agree on it. A step of a host's clock can make a periodic epoch due, which repeats the policy. Not thread-safe.
  */
 final class Commitments implements PolicyHistory {
     static final int NEVER = Integer.MAX_VALUE;
@@ -38,6 +41,10 @@ final class Commitments implements PolicyHistory {
         /** In order of submission. The first is the initial policy. */
         final List<Attempt> attempts = new ArrayList<>();
 
+        /** Sorted. Each attempt creates at most one epoch, and each clock step two for each host. */
+        final IntArrayList earliestEpochMillis = new IntArrayList();
+
+        int firstClockStepMillis = NEVER;
         final TreeMap<Integer, Attempt> firstAcknowledgements = new TreeMap<>();
         final Map<Integer, List<Attempt>> candidatesByEpoch = new HashMap<>();
         final Map<Interval, List<Policy>> policiesByInterval = new HashMap<>();
@@ -71,6 +78,25 @@ final class Commitments implements PolicyHistory {
                     new Attempt(policy, commit.sentMillis(), commit.receivedMillis(), commit.epoch()),
                     violations);
         }
+        addClockSteps(history);
+    }
+
+    private void addClockSteps(History history) {
+        Placement placement = new Placement(history);
+        List<Event.Fault> steps = history.getEvents(Event.Fault.class).stream()
+                .filter(fault -> fault.kind() == FaultKind.CLOCK_STEP)
+                .toList();
+        networks.forEach((asn, network) -> {
+            long hostMask = placement.getNetworkMask(asn);
+            for (Event.Fault step : steps) {
+                if ((placement.getHostMask(step.process()) & hostMask) != 0) {
+                    network.firstClockStepMillis = Math.min(network.firstClockStepMillis, step.startMillis());
+                    network.earliestEpochMillis.addAll(
+                            Collections.nCopies(2 * Long.bitCount(hostMask), step.startMillis()));
+                }
+            }
+            network.earliestEpochMillis.sort(null);
+        });
     }
 
     private static int[] toInts(long[] asns) {
@@ -79,6 +105,7 @@ final class Commitments implements PolicyHistory {
 
     private static void addAttempt(Network network, Attempt attempt, Violations violations) {
         network.attempts.add(attempt);
+        network.earliestEpochMillis.add(attempt.sentMillis);
         network.hasSeveralPolicies |= !attempt.policy.hasSameCommittedLists(network.attempts.get(0).policy);
         if (attempt.epoch == 0) {
             return;
@@ -116,23 +143,38 @@ final class Commitments implements PolicyHistory {
         if (network == null || epoch < 1) {
             return NEVER;
         }
-        // Each attempt creates at most one epoch, and the first attempt is epoch 1.
-        int countedMillis = epoch <= network.attempts.size() ? network.attempts.get(epoch - 1).sentMillis : NEVER;
+        int countedMillis =
+                epoch <= network.earliestEpochMillis.size() ? network.earliestEpochMillis.getInt(epoch - 1) : NEVER;
         List<Attempt> candidates = getCandidates(network, epoch);
         return candidates.isEmpty() ? NEVER : Math.max(countedMillis, candidates.get(0).sentMillis);
     }
 
     /** Returns the attempts that may have created {@code epoch}, in order of submission. */
     private static List<Attempt> getCandidates(Network network, int epoch) {
-        return network.candidatesByEpoch.computeIfAbsent(epoch, key -> {
+        List<Attempt> candidates = network.candidatesByEpoch.get(epoch);
+        if (candidates == null) {
             Attempt acknowledged = network.firstAcknowledgements.get(epoch);
             int latestMillis = findAcknowledgementMillis(network, epoch);
-            return network.attempts.stream()
+            candidates = Stream.concat(network.attempts.stream(), streamRepetitions(network, epoch))
                     .filter(attempt -> (attempt.epoch == 0 || attempt.epoch == epoch)
                             && attempt.sentMillis <= latestMillis
                             && (acknowledged == null || acknowledged.policy.hasSameCommittedLists(attempt.policy)))
+                    .sorted(Comparator.comparingInt(Attempt::sentMillis))
                     .toList();
-        });
+            network.candidatesByEpoch.put(epoch, candidates);
+        }
+        return candidates;
+    }
+
+    /** Returns {@code epoch} as a periodic one, for each candidate of the epoch before it. */
+    private static Stream<Attempt> streamRepetitions(Network network, int epoch) {
+        if (network.firstClockStepMillis == NEVER || epoch < 2 || epoch > network.earliestEpochMillis.size()) {
+            return Stream.empty();
+        }
+        return getCandidates(network, epoch - 1).stream()
+                .map(previous -> new Attempt(
+                        previous.policy, Math.max(previous.sentMillis, network.firstClockStepMillis), NEVER, 0))
+                .distinct();
     }
 
     /** Keeps the candidates for {@code epoch} under which {@code answer} is true, if there are any. */
@@ -192,9 +234,9 @@ final class Commitments implements PolicyHistory {
 
     private static List<Policy> findPolicies(Network network, int fromMillis, int toMillis) {
         List<Policy> policies = new ArrayList<>();
-        for (int epoch = 1; epoch <= network.attempts.size(); epoch++) {
+        for (int epoch = 1; epoch <= network.earliestEpochMillis.size(); epoch++) {
             if (findAcknowledgementMillis(network, epoch + 1) >= fromMillis) {
-                if (network.attempts.get(epoch - 1).sentMillis > toMillis) {
+                if (network.earliestEpochMillis.getInt(epoch - 1) > toMillis) {
                     break;
                 }
                 for (Attempt attempt : getCandidates(network, epoch)) {

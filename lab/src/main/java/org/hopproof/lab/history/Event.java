@@ -37,7 +37,7 @@ public sealed interface Event {
 
     /**
      * @param process a process name, or {@code *} for several log replicas
-     * @param readyMillis when the fault was undone, the process was ready and its operator had finished recovery
+     * @param readyMillis when the fault was undone and the process was ready
      */
     record Fault(FaultKind kind, String process, int startMillis, int readyMillis) implements Event {}
 

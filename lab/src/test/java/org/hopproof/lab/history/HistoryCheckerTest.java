@@ -26,7 +26,6 @@ import org.hopproof.core.verdict.Result;
 import org.hopproof.core.verdict.Verdict;
 import org.hopproof.lab.topology.Topology;
 import org.hopproof.lab.workload.Workload;
-import org.hopproof.net.KnownIssue;
 import org.hopproof.prover.budget.BudgetSettings;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -123,8 +122,7 @@ class HistoryCheckerTest {
         assertThat(findViolations()).containsExactly(Promise.P2);
     }
 
-    /** A step of 40 days makes the periodic epoch of a sealing network due, which repeats its policy. */
-    @KnownIssue
+    /** A step of 40 days makes the periodic epoch due, which repeats the policy. */
     @Test
     void periodicEpochAfterAClockStepIsNoViolation() throws IOException {
         history.writeEvent(new Event.Fault(FaultKind.CLOCK_STEP, "host-0", 1_000, 5_000));
@@ -132,6 +130,25 @@ class HistoryCheckerTest {
         finalEpoch = 2;
 
         assertThat(findViolations()).isEmpty();
+    }
+
+    @Test
+    void periodicEpochWithAnotherPolicyBreaksP2() throws IOException {
+        history.writeEvent(new Event.Fault(FaultKind.CLOCK_STEP, "host-0", 1_000, 5_000));
+        addResult(6_000, createInvalid(2));
+        finalEpoch = 2;
+
+        assertThat(findViolations()).containsExactly(Promise.P2);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"host-1, 1000, 2", "host-0, 7000, 2", "host-0, 1000, 4"})
+    void clockStepExplainsNoEpochOfAnotherHostNoEarlierOneAndAtMostTwo(String process, int startMillis, int epoch)
+            throws IOException {
+        history.writeEvent(new Event.Fault(FaultKind.CLOCK_STEP, process, startMillis, startMillis + 1_000));
+        addResult(6_000, createValid(epoch));
+
+        assertThat(findViolations()).containsExactly(Promise.P2);
     }
 
     @Test

@@ -119,22 +119,16 @@ final class ChangeCheck {
         }
     }
 
-    /** A read may lack only a change of customers that is not replicated, and must then name unreachable hosts. */
+    /** A read at any host shows each change that was acknowledged before it. */
     private void checkMissingChange(PolicyRead read, Change change) {
         long ageMs = read.sentMs() - change.receivedMs();
         boolean isInEpoch = change.changesCommitment() && read.epoch() >= change.epoch();
         if (isInEpoch || read.sentMs() >= lastChangeMs) {
             report.addViolation(
                     Promise.CHANGE_DURABILITY, describeRead(read) + " lacks an acknowledged change", change, read);
-        } else if (ageMs > 0 && (change.replicated() || change.host().equals(read.host()))) {
+        } else if (ageMs > 0) {
             report.addViolation(
                     Promise.CHANGE_ORDER,
-                    describeRead(read) + " lacks a change that the host had confirmed",
-                    change,
-                    read);
-        } else if (ageMs > 0 && (change.changesCommitment() || !read.hasUnreachableHosts())) {
-            report.addViolation(
-                    Promise.READ_FRESHNESS,
                     describeRead(read) + " lacks a change of " + ageMs + " ms before",
                     change,
                     read);

@@ -30,7 +30,6 @@ public final class Report {
         CHANGE_ATOMICITY,
         CHANGE_FENCE,
         CHANGE_DURABILITY,
-        READ_FRESHNESS,
         STREAM_PROTOCOL,
         AVAILABILITY,
         FAILOVER,

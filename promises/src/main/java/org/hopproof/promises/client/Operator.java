@@ -106,7 +106,6 @@ final class Operator {
                 getTimeMs(),
                 response.status(),
                 report.path("epoch").asInt(),
-                report.path("replicated").asBoolean(),
                 report.path("error").asText()));
         return response.status() == 200;
     }
@@ -123,8 +122,7 @@ final class Operator {
                     policy.path("epoch").asInt(),
                     toAsns(policy.path("providers")),
                     toAsns(policy.path("peers")),
-                    toAsns(policy.path("customers")),
-                    policy.has("unreachable_hosts")));
+                    toAsns(policy.path("customers"))));
         }
         return response.status() == 200;
     }

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
     @JsonSubTypes.Type(Event.Revocation.class)
 })
 public sealed interface Event {
-    int FORMAT_VERSION = 2;
+    int FORMAT_VERSION = 3;
 
     /** A request to one host, and its outcome. */
     interface Exchange {
@@ -109,7 +109,6 @@ public sealed interface Event {
             long receivedMs,
             int status,
             int epoch,
-            boolean replicated,
             String error)
             implements Event, Exchange {
         public boolean wasAcknowledged() {
@@ -131,11 +130,10 @@ public sealed interface Event {
             int epoch,
             Set<Integer> providers,
             Set<Integer> peers,
-            Set<Integer> customers,
-            boolean hasUnreachableHosts)
+            Set<Integer> customers)
             implements Event, Exchange {}
 
-    /** The subjects are those of all hosts of the network, and {@code spentGuessCount} is of this host alone. */
+    /** The network's one ledger, as one host shows it. */
     record BudgetRead(Host host, long sentMs, long receivedMs, List<Integer> chargedSubjects, int spentGuessCount)
             implements Event, Exchange {}
 

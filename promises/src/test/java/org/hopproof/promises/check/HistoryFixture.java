@@ -76,7 +76,7 @@ abstract class HistoryFixture {
             int epoch = isChanged ? 3 : 2;
             Set<Integer> markers = isChanged ? Set.of(DROP_MARKER, FINAL_MARKER) : Set.of(FINAL_MARKER);
             events.add(new Change(
-                    host, FINAL_MARKER, getProviders(host.asn(), epoch), END_MS + 1, END_MS + 2, 200, epoch, true, ""));
+                    host, FINAL_MARKER, getProviders(host.asn(), epoch), END_MS + 1, END_MS + 2, 200, epoch, ""));
             events.add(createRead(host, END_MS + 3, epoch, markers, markers));
         }
         events.add(createTrueResult(Request.VERIFY, LEAK_PATH, 2000));
@@ -137,11 +137,11 @@ abstract class HistoryFixture {
         Set<Integer> customers = Topology.getNetwork(host.asn()).getCustomers();
         customerMarkers.forEach(marker -> customers.add(marker + 1));
         return new PolicyRead(
-                host, timeMs, timeMs + 1, epoch, getProviders(host.asn(), epoch), peers, customers, false);
+                host, timeMs, timeMs + 1, epoch, getProviders(host.asn(), epoch), peers, customers);
     }
 
     static Change createChange(int marker, Set<Integer> providers, long timeMs, int status, int epoch) {
-        return new Change(HOST, marker, providers, timeMs, timeMs + 10, status, epoch, true, "");
+        return new Change(HOST, marker, providers, timeMs, timeMs + 10, status, epoch, "");
     }
 
     static Result createTrueResult(Request request, List<Integer> path, long timeMs) {

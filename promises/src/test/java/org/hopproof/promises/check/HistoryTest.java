@@ -229,7 +229,7 @@ class HistoryTest extends HistoryFixture {
     }
 
     @Test
-    void rejectsStaleReadOfReplicatedChange() {
+    void rejectsStaleReadAtAnotherHost() {
         events.add(createRead(STANDBY, 10_500, 1, Set.of(), Set.of()));
         assertViolations(Promise.CHANGE_ORDER);
     }
@@ -318,7 +318,7 @@ class HistoryTest extends HistoryFixture {
 
     @Test
     void rejectsTwoPoliciesOfOneEpoch() {
-        events.add(new PolicyRead(STANDBY, 500, 501, 1, REMAINING_PROVIDERS, Set.of(), Set.of(), false));
+        events.add(new PolicyRead(STANDBY, 500, 501, 1, REMAINING_PROVIDERS, Set.of(), Set.of()));
         assertViolation("the policy differs", Promise.P3_LOG);
     }
 
@@ -326,37 +326,32 @@ class HistoryTest extends HistoryFixture {
     void rejectsChangeWithoutItsProviders() {
         events.replaceAll(event -> event instanceof PolicyRead read && read.epoch() == 3
                 ? new PolicyRead(
-                        HOST, read.sentMs(), read.receivedMs(), 3, Set.of(), read.peers(), read.customers(), false)
+                        HOST, read.sentMs(), read.receivedMs(), 3, Set.of(), read.peers(), read.customers())
                 : event);
         assertViolation("the providers are not those of the last change", Promise.CHANGE_ATOMICITY);
     }
 
     @Test
-    void rejectsReadThatLacksAnUnreplicatedCommitment() {
-        events.replaceAll(event -> event instanceof Change change && change.marker() == DROP_MARKER
-                ? new Change(HOST, DROP_MARKER, REMAINING_PROVIDERS, 10_000, 10_010, 200, 2, false, "")
-                : event);
+    void rejectsReadThatLacksACommitmentOfTheMillisecondBefore() {
         events.add(createRead(STANDBY, 10_010, 1, Set.of(), Set.of()));
         assertViolations();
-        events.add(new PolicyRead(STANDBY, 10_011, 10_012, 1, getProviders(CHANGED_ASN, 1), Set.of(), Set.of(), true));
-        assertViolation("lacks a change of 1 ms before", Promise.READ_FRESHNESS);
+        events.add(new PolicyRead(STANDBY, 10_011, 10_012, 1, getProviders(CHANGED_ASN, 1), Set.of(), Set.of()));
+        assertViolation("lacks a change of 1 ms before", Promise.CHANGE_ORDER);
     }
 
     @Test
-    void rejectsReadThatLacksUnreplicatedCustomersAndNamesNoUnreachableHost() {
-        events.add(new Change(HOST, EXTRA_MARKER, null, 50_000, 50_010, 200, 2, false, ""));
+    void rejectsReadThatLacksAChangeOfCustomers() {
+        events.add(new Change(HOST, EXTRA_MARKER, null, 50_000, 50_010, 200, 2, ""));
         replaceFinalRead(Set.of(DROP_MARKER, FINAL_MARKER), Set.of(DROP_MARKER, FINAL_MARKER, EXTRA_MARKER));
-        PolicyRead read = createRead(STANDBY, 50_011, 2, Set.of(DROP_MARKER), Set.of(DROP_MARKER));
-        events.add(new PolicyRead(STANDBY, 50_011, 50_012, 2, read.providers(), read.peers(), read.customers(), true));
         assertViolations();
-        events.add(read);
-        assertViolations(Promise.READ_FRESHNESS);
+        events.add(createRead(STANDBY, 50_011, 2, Set.of(DROP_MARKER), Set.of(DROP_MARKER)));
+        assertViolations(Promise.CHANGE_ORDER);
     }
 
     @Test
     void rejectsHostThatTakesNoFinalChange() {
         events.replaceAll(event -> event instanceof Change change && change.epoch() == 3
-                ? new Change(HOST, FINAL_MARKER, REMAINING_PROVIDERS, END_MS + 1, END_MS + 2, 503, 0, false, "")
+                ? new Change(HOST, FINAL_MARKER, REMAINING_PROVIDERS, END_MS + 1, END_MS + 2, 503, 0, "")
                 : event);
         assertViolation("no final change", Promise.PROGRESS);
     }

@@ -208,7 +208,7 @@ public final class FaultBench implements FaultPlayer.HostActions {
     @Override
     public void withholdAnswers(HostSpec host, int durationMillis) throws IOException, InterruptedException {
         try (WithholdingProver prover = new WithholdingProver(lab, host)) {
-            // A change needs the standbys, which would then answer for it.
+            // A standby would answer for the new epoch.
             if (parameters.lab.standbyCount == 0) {
                 Policy initial = findLargestNetwork(host);
                 prover.changePolicy(initial.asn(), current -> operators.getOtherPolicy(initial, current), history);
@@ -216,11 +216,6 @@ public final class FaultBench implements FaultPlayer.HostActions {
             lab.getHosts().forEach(this::startChange);
             Thread.sleep(durationMillis);
         }
-    }
-
-    @Override
-    public void restorePolicies(HostSpec host) throws IOException, InterruptedException {
-        operators.restorePolicies(host);
     }
 
     @Override

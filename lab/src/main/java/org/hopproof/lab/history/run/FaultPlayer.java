@@ -39,8 +39,6 @@ final class FaultPlayer {
         /** Starts a policy change on {@code host}, so that a commit is in progress during its fault. */
         void startChange(HostSpec host);
 
-        void restorePolicies(HostSpec host) throws IOException, InterruptedException;
-
         void serveLies(HostSpec host, int durationMillis, SplittableRandom random)
                 throws IOException, InterruptedException;
 
@@ -203,8 +201,6 @@ final class FaultPlayer {
         Thread.sleep(random.nextInt(MAX_KILL_DELAY_MILLIS));
         lab.kill(process);
         Path dataDirectory = lab.getDataDirectory(process);
-        boolean needsOperator =
-                fault.kind() != FaultKind.KILL && !replicas.contains(process) && parameters.lab.standbyCount == 0;
         if (fault.kind() == FaultKind.KILL) {
             copyDisk(process);
             if (replicas.contains(process) && random.nextBoolean()) {
@@ -219,9 +215,6 @@ final class FaultPlayer {
         }
         holdFault(fault, process);
         restartProcesses(List.of(process));
-        if (needsOperator) {
-            actions.restorePolicies(getHost(process));
-        }
     }
 
     /** Without deadlines, a fault that must cost no verdict lasts until the load has shown that it does not. */

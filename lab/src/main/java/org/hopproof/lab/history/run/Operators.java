@@ -6,25 +6,21 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Queue;
 import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import org.hopproof.core.path.Asn;
 import org.hopproof.core.policy.Policy;
 import org.hopproof.formats.text.PolicyChange;
 import org.hopproof.gateway.client.ClientProfile;
 import org.hopproof.http.api.ApiClient;
-import org.hopproof.lab.cluster.HostSpec;
 import org.hopproof.lab.cluster.Lab;
 import org.hopproof.lab.history.Event;
 import org.hopproof.lab.history.HistoryWriter;
 
 /**
- * The networks' operators. They change policies, set them again after a lost disk and reset budgets, and record each
+ * The networks' operators. They change policies and reset budgets, and record each
  * attempt. A change is repeated on the network's hosts in turn until it is acknowledged, and a network has one change at a time. Thread-safe.
  */
 final class Operators implements AutoCloseable {
@@ -33,7 +29,6 @@ final class Operators implements AutoCloseable {
 
     private static final Duration RETRY_TIMEOUT = Duration.ofMinutes(3);
     private static final int RETRY_DELAY_MILLIS = 250;
-    private static final int RECOVERY_THREAD_COUNT = 8;
 
     @FunctionalInterface
     private interface Attempt {
@@ -131,22 +126,6 @@ final class Operators implements AutoCloseable {
                 }
                 Thread.sleep(RETRY_DELAY_MILLIS);
             }
-        }
-    }
-
-    /** Sets the intended policy of every network of {@code host}, as its status asks after a lost or old disk. */
-    void restorePolicies(HostSpec host) throws IOException, InterruptedException {
-        Queue<Integer> remaining =
-                new ConcurrentLinkedQueue<>(IntStream.of(host.asns()).boxed().toList());
-        try (Tasks recovery = new Tasks("operator-recovery")) {
-            for (int count = 0; count < RECOVERY_THREAD_COUNT; count++) {
-                recovery.startTask(() -> {
-                    for (Integer asn = remaining.poll(); asn != null; asn = remaining.poll()) {
-                        commitIntended(asn);
-                    }
-                });
-            }
-            recovery.stopTasks();
         }
     }
 
