@@ -20,6 +20,7 @@ import org.hopproof.net.Address;
 import org.hopproof.net.DurableFiles;
 import org.hopproof.net.Json;
 import org.hopproof.net.TomlEditor;
+import org.hopproof.prover.HostFiles;
 import org.hopproof.prover.budget.BudgetSettings;
 import org.hopproof.router.bgp.BgpSettings;
 import org.hopproof.router.bmp.BmpSettings;
@@ -27,16 +28,15 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
 /**
- * A host's configuration file (TOML). It holds no secret: keys, credentials and policies are in the data directory.
+ * A host's configuration file (TOML). It holds no secret: see {@link HostFiles}.
  * Fields are public so that a launcher can fill them in; each starts at its default. Not thread-safe.
  */
-@JsonIgnoreProperties("verifier") // Version 0.1.0 wrote this table into every file.
+@JsonIgnoreProperties({"verifier", "replication_listen"}) // Versions 0.1.0 and 0.4.0 wrote these.
 public final class NodeConfig {
     public static final int DEFAULT_PEER_PORT = 8472;
     public static final int DEFAULT_STREAM_PORT = 8473;
 
-    /** The name of the host's TLS key file in the data directory. */
-    public static final String IDENTITY_FILE_NAME = "host.pem";
+    
 
     private static final int FORMAT_VERSION = 1;
     private static final int MAX_THREAD_COUNT = 256;
@@ -45,6 +45,9 @@ public final class NodeConfig {
 
     /** A relative path in a file is relative to that file's directory. */
     public String dataDirectory = "data";
+
+    /** Where the host's keys are. Null for this file's directory, which outlasts a lost data directory. */
+    public @Nullable String keyDirectory;
 
     public String federationFile = "federation.toml";
 
@@ -58,8 +61,7 @@ public final class NodeConfig {
     /** The address that the host publishes for its own relay; null for {@link #peerListen}. */
     public @Nullable Address peerAddress;
 
-    /** Where this host accepts the other hosts of its networks; null for the address that 'standby add' gave it. */
-    public @Nullable Address replicationListen;
+    
 
     public Address streamListen = new Address("127.0.0.1", DEFAULT_STREAM_PORT);
 
@@ -162,6 +164,10 @@ public final class NodeConfig {
     /** Resolves a path that this configuration names. */
     public Path resolvePath(String path) {
         return baseDirectory.resolve(path);
+    }
+
+    public HostFiles resolveFiles() {
+        return new HostFiles(keyDirectory == null ? baseDirectory : resolvePath(keyDirectory), resolvePath(dataDirectory));
     }
 
     public int resolveThreadCount() {

@@ -2,16 +2,12 @@ package org.hopproof.daemon;
 
 import java.io.Closeable;
 import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
-import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
-import java.util.stream.Collectors;
-import org.hopproof.core.BadInputException;
 import org.hopproof.core.path.Asn;
 import org.hopproof.daemon.stream.StreamServer;
 import org.hopproof.daemon.warmup.WarmUp;
@@ -25,19 +21,12 @@ import org.hopproof.leaks.aspa.AspaStatus;
 import org.hopproof.log.client.LogClient;
 import org.hopproof.log.client.RemoteLogClient;
 import org.hopproof.log.directory.Federation;
-import org.hopproof.log.directory.NetworkKeys;
 import org.hopproof.net.Environment;
 import org.hopproof.net.Identity;
 import org.hopproof.net.Transport;
 import org.hopproof.node.Host;
 import org.hopproof.node.HostSettings;
 import org.hopproof.node.Node;
-import org.hopproof.prover.replication.MoveFile;
-import org.hopproof.prover.replication.RejoinFile;
-import org.hopproof.prover.replication.Replicator;
-import org.hopproof.prover.replication.SharedSettings;
-import org.hopproof.prover.store.NodeStore;
-import org.hopproof.prover.store.StoredNetwork;
 import org.hopproof.router.bgp.BgpSettings;
 import org.hopproof.router.bmp.BmpSettings;
 import org.hopproof.router.enforcement.Enforcement;
@@ -81,7 +70,7 @@ public final class NodeDaemon implements Closeable {
         this.resources = resources;
         int threadCount = config.resolveThreadCount();
         HostSettings settings = new HostSettings(
-                config.resolvePath(config.dataDirectory),
+                config.resolveFiles(),
                 identity,
                 new RelaySettings(
                         config.relays,
@@ -99,19 +88,12 @@ public final class NodeDaemon implements Closeable {
         } else {
             warmUp.makeThorough();
         }
-        SharedSettings sharedSettings = new SharedSettings(settings.dataDirectory(), host.getClock());
-        Enforcement enforcement = new Enforcement(sharedSettings, host.getClock());
+        Enforcement enforcement = new Enforcement(
+                asn -> Objects.requireNonNull(host.findNode(asn)).getProver().getView(), host.getClock());
         resources.push(enforcement);
-        host.getProvers()
-                .startReplication(new Replicator.Settings(
-                        identity,
-                        environment.interceptor(),
-                        config.replicationListen,
-                        config.resolvePath(RejoinFile.FILE_NAME),
-                        sharedSettings));
         routerServer = new RouterServer(host, LoggerFactory.getLogger(RouterListener.class));
         resources.push(routerServer);
-        LeakTracker leaks = LeakTracker.start(config.leaks, host, settings.dataDirectory(), routerServer::getStatuses);
+        LeakTracker leaks = LeakTracker.start(config.leaks, host, settings.files().dataDirectory(), routerServer::getStatuses);
         resources.push(leaks);
         NodeServices services =
                 new NodeServices(leaks, startAspaSource(config), routerServer::getStatuses, enforcement);
@@ -141,7 +123,7 @@ public final class NodeDaemon implements Closeable {
         }
     }
 
-    /** Opens every listener and returns without waiting for the log. A host with an empty data directory first waits for its partners. A failed start leaves nothing open. */
+    /** Opens every listener and returns without waiting for the log.  A failed start leaves nothing open. */
     public static NodeDaemon start(NodeConfig config, Environment environment) throws IOException {
         WarmUp warmUp = new WarmUp(config, environment);
         try {
@@ -158,29 +140,12 @@ public final class NodeDaemon implements Closeable {
 
     private static NodeDaemon startFromFiles(NodeConfig config, Environment environment, WarmUp warmUp)
             throws IOException {
-        Path dataDirectory = config.resolvePath(config.dataDirectory);
         Federation federation = Federation.load(config.resolvePath(config.federationFile));
-        Path identityFile = dataDirectory.resolve(NodeConfig.IDENTITY_FILE_NAME);
-        RejoinFile.restoreIfEmpty(
-                config.resolvePath(RejoinFile.FILE_NAME),
-                dataDirectory,
-                identityFile,
-                environment.interceptor(),
-                config.replicationListen,
-                hostKey -> RemoteLogClient.createForBoundHost(federation, hostKey, environment));
-        MoveFile.fetchLastChanges(dataDirectory, environment);
-        Map<Integer, NetworkKeys> keys;
-        try (NodeStore store = NodeStore.open(dataDirectory)) {
-            keys = store.loadNetworks().stream().collect(Collectors.toMap(StoredNetwork::asn, StoredNetwork::keys));
-        }
-        if (!Files.exists(identityFile)) {
-            throw new BadInputException(identityFile + " does not exist; restore the host key from a backup");
-        }
-        Identity identity = Identity.load(identityFile);
+        Identity identity = config.resolveFiles().loadIdentity();
         return start(
                 config,
                 identity,
-                RemoteLogClient.createForHost(federation, identity, keys, environment)
+                RemoteLogClient.createForBoundHost(federation, identity, environment)
                         .updateFederationFile(config.resolvePath(config.federationFile)),
                 environment,
                 warmUp);
@@ -254,7 +219,7 @@ public final class NodeDaemon implements Closeable {
         @Override
         public boolean isServing(int asn) {
             Node node = host.findNode(asn);
-            return node != null && host.getProvers().getAnswerCheck().isServing(node.getProver());
+            return node != null && node.getProver().isServing();
         }
 
         @Override
@@ -298,7 +263,7 @@ public final class NodeDaemon implements Closeable {
         close();
     }
 
-    /** Closes the listeners first and the store last. Everything that was acknowledged is already on disk. */
+    /** Closes the listeners first and the cache last. Every acknowledged change is already in the log. */
     @Override
     public synchronized void close() {
         closeResources(resources);

@@ -15,9 +15,7 @@ import org.hopproof.net.Clock;
 import org.hopproof.net.Environment;
 import org.hopproof.net.Identity;
 import org.hopproof.net.Transport;
-import org.hopproof.prover.AnswerCheck;
 import org.hopproof.prover.ProverGroup;
-import org.hopproof.prover.budget.BudgetGroup;
 import org.hopproof.transport.HostTransport;
 import org.hopproof.transport.TransportStatus;
 import org.hopproof.verifier.VerifierGroup;
@@ -25,7 +23,7 @@ import org.hopproof.verifier.cache.HeapBudget;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Runs the nodes in one data directory. They share threads, connections, the store and the mirror of the log. A
+ * Runs the nodes in one data directory. They share threads, connections, the cache of records and the mirror of the log. A
  * question between two of them is encrypted and goes through a relay like any other. Thread-safe.
  */
 public final class Host implements Closeable {
@@ -52,17 +50,9 @@ public final class Host implements Closeable {
         clock = environment.clock();
         transport = Transport.createPaced("host", settings.threadCount(), environment.interceptor());
         cleanUps.push(transport::close);
-        mirror = LogMirror.start(logClient, clock);
-        cleanUps.push(mirror::close);
-        provers = ProverGroup.start(
-                settings.dataDirectory(), identity.getFingerprint(), settings.budget(), mirror, clock);
-        hostTransport = new HostTransport(
-                transport,
-                identity,
-                mirror,
-                settings.relays(),
-                directory -> provers.findSigner(directory)
-                        .map(signer -> new HostTransport.Signer(signer.asn(), signer.keys())));
+        provers = ProverGroup.start(settings.files(), identity, settings.budget(), logClient, clock);
+        mirror = provers.getMirror();
+        hostTransport = new HostTransport(transport, identity, mirror, settings.relays(), provers::findSigner);
         hostTransport.getEndpoint().setHandler(provers);
         provers.startPublishing(hostTransport.getEndpoint().getBundlePublisher());
         hostTransport.whenReplaced().thenRun(provers::markReplaced);
@@ -73,14 +63,8 @@ public final class Host implements Closeable {
                 mirror::getView,
                 clock);
         mirror.addListener(verifiers::handleSync);
-        AnswerCheck answerCheck = provers.getAnswerCheck();
         nodes = provers.getProvers().stream()
-                .map(prover -> new Node(
-                        prover,
-                        verifiers.createVerifier(
-                                prover.getAsn(),
-                                epoch -> answerCheck.findCommitted(prover, epoch),
-                                () -> answerCheck.getOutOfSyncMillis(prover))))
+                .map(prover -> new Node(prover, verifiers.createVerifier(prover.getAsn(), prover::findCommitted)))
                 .toList();
         nodes.forEach(node -> nodesByAsn.put(node.getAsn(), node));
         provers.whenReady().whenComplete((unused, failure) -> {
@@ -162,11 +146,6 @@ public final class Host implements Closeable {
         return provers;
     }
 
-    /** Returns the budgets, or null before the first log sync. */
-    public @Nullable BudgetGroup findBudgets() {
-        return provers.findBudgets();
-    }
-
     public TransportStatus getTransportStatus() {
         return hostTransport.getStatus();
     }
@@ -215,8 +194,6 @@ public final class Host implements Closeable {
         ready.cancel(false);
         hostTransport.close();
         transport.close();
-        try (mirror) {
-            provers.close();
-        }
+        provers.close();
     }
 }

@@ -1,7 +1,7 @@
 package org.hopproof.node;
 
-import java.nio.file.Path;
 import org.hopproof.net.Identity;
+import org.hopproof.prover.HostFiles;
 import org.hopproof.prover.budget.BudgetSettings;
 import org.hopproof.transport.RelaySettings;
 
@@ -11,4 +11,4 @@ import org.hopproof.transport.RelaySettings;
  * @param threadCount the number of event loops
  */
 public record HostSettings(
-        Path dataDirectory, Identity identity, RelaySettings relays, int threadCount, BudgetSettings budget) {}
+        HostFiles files, Identity identity, RelaySettings relays, int threadCount, BudgetSettings budget) {}

@@ -13,11 +13,8 @@ import org.hopproof.core.commitment.PeerClaims;
 import org.hopproof.core.crypto.ConstantTime;
 import org.hopproof.core.policy.Policy;
 import org.hopproof.log.directory.NetworkKeys;
-import org.hopproof.prover.store.CommitmentMetadata;
-import org.hopproof.prover.store.ProviderClaim;
-import org.hopproof.prover.store.StoredCommitment;
-import org.hopproof.transport.BundlePublisher;
 import org.hopproof.transport.Question;
+import org.hopproof.prover.state.proto.Commitment;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,14 +34,14 @@ public final class CommittedPolicy implements OwnCommitment {
      */
     private record KeyedClaims(KeyDirectory directory, byte[] peerClaims) {}
 
+    private final Commitment commitment;
     private final int epoch;
     private final int leafCount;
     private final CommitmentTree tree;
     private final byte[] root;
     private final byte[] decoyKey;
-    private final CommitmentMetadata metadata;
-    private volatile boolean isLogged;
-    private volatile BundlePublisher.@Nullable Offer offer;
+    
+    
     private volatile Policy policy;
     private volatile KeyDirectory directory;
     private volatile KeyedClaims keyedClaims;
@@ -57,23 +54,17 @@ public final class CommittedPolicy implements OwnCommitment {
      */
     CommittedPolicy(
             Policy policy,
-            int epoch,
-            int leafCount,
-            byte[] seed,
-            CommitmentMetadata metadata,
+            Commitment commitment,
             KeyDirectory directory,
             NetworkKeys keys,
             @Nullable CommittedPolicy previous) {
-        this.policy = policy;
-        this.metadata = metadata;
-        this.epoch = epoch;
-        this.leafCount = leafCount;
+        this.policy = policy; this.commitment = commitment; epoch = commitment.getEpoch(); leafCount = commitment.getLeafCount(); byte[] seed = commitment.getSeed().toByteArray();
         this.directory = directory;
         int[] indices = findIndices(IntStream.of(policy.getNeighbors()));
         int openingLength = OpeningVerifier.getOpeningLength(leafCount);
         byte[] openings = new byte[indices.length * openingLength];
         IntStream ownLeaf =
-                metadata.providerClaim() == ProviderClaim.ACTIVE ? IntStream.of(policy.asn()) : IntStream.empty();
+                commitment.getHasProviderClaim() ? IntStream.of(policy.asn()) : IntStream.empty();
         tree = CommitmentTree.build(
                 new Leaves(
                         policy.asn(),
@@ -144,34 +135,12 @@ public final class CommittedPolicy implements OwnCommitment {
         return tree.findPeerKey(subjectIndex);
     }
 
-    public CommitmentMetadata getMetadata() {
-        return metadata;
-    }
-
     int findIndex(int subject) {
         return directory.findIndex(subject);
     }
 
     boolean hasRootPrefix(long rootPrefix) {
         return Question.getRootPrefix(root) == rootPrefix;
-    }
-
-    /** Returns whether this host has seen the root in the log. */
-    boolean isLogged() {
-        return isLogged;
-    }
-
-    void markLogged() {
-        isLogged = true;
-    }
-
-    void setOffer(BundlePublisher.Offer newOffer) {
-        offer = newOffer;
-    }
-
-    int getStoredRelayCount() {
-        BundlePublisher.Offer known = offer;
-        return known == null ? 0 : known.getStoredRelayCount();
     }
 
     boolean isProvider(int subject) {
@@ -197,8 +166,12 @@ public final class CommittedPolicy implements OwnCommitment {
         return entries.get(subject);
     }
 
-    StoredCommitment toStored() {
-        return new StoredCommitment(policy, epoch, leafCount, tree.getLeaves().seed(), root, metadata);
+    public Commitment getCommitment() {
+        return commitment;
+    }
+
+    byte[] getRoot() {
+        return root;
     }
 
     /** Recomputes the entry of a subject that has a leaf. */

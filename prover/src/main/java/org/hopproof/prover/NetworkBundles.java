@@ -1,102 +1,135 @@
 package org.hopproof.prover;
 
+import java.io.IOException;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.hopproof.log.directory.NetworkKeys;
 import org.hopproof.prover.budget.Budget.Overlap;
+import org.hopproof.prover.state.States;
+import org.hopproof.prover.state.proto.BudgetConfig;
+import org.hopproof.prover.state.proto.NetworkState;
 import org.hopproof.transport.BundlePublisher;
 import org.jspecify.annotations.Nullable;
 
-/** Offers the bundles of one network's current and pending trees to the relays. Confined to the committer's thread. */
+/** Offers the bundles of one network's current and pending trees to the relays. The lock of its owner guards it. */
+@SuppressWarnings("ReferenceEquality")
 final class NetworkBundles {
-    /** How long a root waits for its bundle to reach a relay. */
+    /** How long a root that needs no relay still waits for its bundle to reach one. */
     private static final long SEND_TIMEOUT_MILLIS = 250;
 
-    private record Entry(
-            CommittedPolicy tree,
-            boolean isExpiring,
-            byte[] signingKey,
-            BundlePublisher.Offer offer,
-            CompletableFuture<?> sent) {}
+    /** How long a root that needs a relay waits for one. The network's other writes wait too. */
+    static final long STORE_TIMEOUT_MILLIS = 5000;
+
+    private static final Executor POLLER = CompletableFuture.delayedExecutor(20, TimeUnit.MILLISECONDS);
+
+    /** @param isExpiring whether the bundle is under the previous token key */
+    private record Entry(CommittedPolicy tree, boolean isExpiring, NetworkKeys keys, BundlePublisher.Offer offer) {}
 
     private final List<Entry> entries = new ArrayList<>(0);
-    private final Prover prover;
+    private final ProverGroup group;
 
-    NetworkBundles(Prover prover) {
-        this.prover = prover;
+    NetworkBundles(ProverGroup group) {
+        this.group = group;
     }
 
-    /** Offers the bundles of the two trees under {@code keys}, and withdraws all others. */
-    void updateOffers(
-            @Nullable CommittedPolicy current, @Nullable CommittedPolicy pending, NetworkKeys keys, Round round) {
-        entries.removeIf(entry -> {
-            boolean isObsolete = (entry.tree() != current && entry.tree() != pending)
-                    || (entry.isExpiring() && findOverlap(entry.tree()) == null)
-                    || !Arrays.equals(entry.signingKey(), keys.getSigningKey());
-            if (isObsolete) {
-                entry.offer().withdraw();
+    /** Offers the bundles of {@code tree}, the tree of {@code record} or an earlier one, signed with {@code keys}. */
+    void offerCurrent(CommittedPolicy tree, NetworkState record, NetworkKeys keys) {
+        BundlePublisher publisher = group.findPublisher();
+        if (publisher == null) {
+            return;
+        }
+        Overlap overlap = findOverlap(tree, record);
+        withdrawOffers(entry -> entry.tree == tree && (entry.keys != keys || (entry.isExpiring && overlap == null)));
+        byte[] federationKey = group.getMirror().getClient().getFederation().publicKey();
+        if (findOffer(tree, false) == null) {
+            addOffer(publisher, tree, false, keys, () -> BundleBuilder.buildBundle(tree, keys, federationKey).toBytes());
+        }
+        if (overlap != null && findOffer(tree, true) == null) {
+            addOffer(
+                    publisher,
+                    tree,
+                    true,
+                    keys,
+                    () -> BundleBuilder.buildExpiringBundle(tree, overlap, keys, federationKey).toBytes());
+        }
+    }
+
+    private void addOffer(
+            BundlePublisher publisher,
+            CommittedPolicy tree,
+            boolean isExpiring,
+            NetworkKeys keys,
+            Supplier<byte @Nullable []> builder) {
+        
+        entries.add(new Entry(
+                tree, isExpiring, keys, publisher.offerBundle(tree.policy().asn(), tree.getRoot(), builder)));
+    }
+
+    /** Returns null unless {@code tree} is sealed under the current token key, and its predecessor still works. */
+    private @Nullable Overlap findOverlap(CommittedPolicy tree, NetworkState record) {
+        BudgetConfig budget = record.getBudget();
+        return budget.getOverlapEndMillis() > group.getClock().getWallMillis()
+                        && budget.getTokenKey().equals(tree.getCommitment().getBundle().getTokenKey())
+                ? new Overlap(budget.getPreviousTokenKey().toByteArray(), budget.getOverlapEndMillis())
+                : null;
+    }
+
+    /** Completes once the root of {@code tree} may be sent to the log. No root waits for an expiring bundle. */
+    CompletableFuture<?> offerPending(CommittedPolicy tree, NetworkState record, NetworkKeys keys, boolean isRequired) {
+        offerCurrent(tree, record, keys);
+        BundlePublisher.Offer offer = findOffer(tree, false);
+        if (offer == null || !States.isSealed(record)) {
+            return CompletableFuture.completedFuture(null);
+        }
+        if (!isRequired) {
+            return offer.whenSent().completeOnTimeout(null, SEND_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS);
+        }
+        CompletableFuture<Void> stored = new CompletableFuture<>();
+        offer.whenSent().thenRun(() -> pollOffer(offer, stored));
+        return stored.orTimeout(STORE_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS)
+                .exceptionallyCompose(timeout -> CompletableFuture.failedFuture(new IOException(
+                        "no relay has stored the new epoch's sealed answers in " + STORE_TIMEOUT_MILLIS / 1000
+                                + " s, and verifiers would lose the present ones; check the relays, or use --force")));
+    }
+
+    private static void pollOffer(BundlePublisher.Offer offer, CompletableFuture<Void> stored) {
+        if (offer.getStoredRelayCount() > 0) {
+            stored.complete(null);
+        } else if (!stored.isDone()) {
+            POLLER.execute(() -> pollOffer(offer, stored));
+        }
+    }
+
+    int countStoringRelays(@Nullable CommittedPolicy tree) {
+        BundlePublisher.Offer offer = findOffer(tree, false);
+        return offer == null ? 0 : offer.getStoredRelayCount();
+    }
+
+    private BundlePublisher.@Nullable Offer findOffer(@Nullable CommittedPolicy tree, boolean isExpiring) {
+        for (Entry entry : entries) {
+            if (entry.tree == tree && entry.isExpiring == isExpiring) {
+                return entry.offer;
             }
-            return isObsolete;
+        }
+        return null;
+    }
+
+    void withdrawOthers(@Nullable CommittedPolicy current, @Nullable CommittedPolicy pending) {
+        withdrawOffers(entry -> entry.tree != current && entry.tree != pending);
+    }
+
+    private void withdrawOffers(Predicate<Entry> isObsolete) {
+        entries.removeIf(entry -> {
+            boolean isWithdrawn = isObsolete.test(entry);
+            if (isWithdrawn) {
+                entry.offer.withdraw();
+            }
+            return isWithdrawn;
         });
-        addOffer(current, false, keys, round);
-        // No verifier has an answer to refresh before the first epoch, so that one does not wait.
-        addOffer(pending, current != null, keys, round);
-        addExpiringOffer(current, keys, round);
-        addExpiringOffer(pending, keys, round);
-    }
-
-    private boolean hasOffer(CommittedPolicy tree, boolean isExpiring) {
-        return entries.stream().anyMatch(entry -> entry.tree() == tree && entry.isExpiring() == isExpiring);
-    }
-
-    private @Nullable Overlap findOverlap(CommittedPolicy tree) {
-        return prover.getBudget().findOverlap(tree.getMetadata().bundle().tokenKey());
-    }
-
-    /** No root waits for this bundle, since relays may ignore it. */
-    private void addExpiringOffer(@Nullable CommittedPolicy tree, NetworkKeys keys, Round round) {
-        BundlePublisher publisher = round.publisher();
-        Overlap overlap = tree == null ? null : findOverlap(tree);
-        if (tree == null || publisher == null || overlap == null || hasOffer(tree, true)) {
-            return;
-        }
-        byte[] federationKey = round.directory().getFederation().publicKey();
-        BundlePublisher.Offer offer = publisher.offerBundle(
-                tree.policy().asn(),
-                tree.toStored().root(),
-                () -> BundleBuilder.buildExpiringBundle(tree, overlap, keys, federationKey)
-                        .toBytes());
-        entries.add(new Entry(tree, true, keys.getSigningKey(), offer, CompletableFuture.completedFuture(null)));
-    }
-
-    private void addOffer(@Nullable CommittedPolicy tree, boolean isAwaited, NetworkKeys keys, Round round) {
-        BundlePublisher publisher = round.publisher();
-        if (tree == null || publisher == null || hasOffer(tree, false)) {
-            return;
-        }
-        byte[] federationKey = round.directory().getFederation().publicKey();
-        BundlePublisher.Offer offer = publisher.offerBundle(
-                tree.policy().asn(),
-                tree.toStored().root(),
-                () -> BundleBuilder.buildBundle(tree, keys, federationKey).toBytes());
-        tree.setOffer(offer);
-        CompletableFuture<?> sent = CompletableFuture.completedFuture(null);
-        if (isAwaited && tree.getMetadata().bundle().isSealed()) {
-            sent = offer.whenSent().copy().completeOnTimeout(null, SEND_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS);
-            sent.thenRun(round.wakeUp());
-        }
-        entries.add(new Entry(tree, false, keys.getSigningKey(), offer, sent));
-    }
-
-    boolean isSending() {
-        return entries.stream().anyMatch(entry -> !entry.sent().isDone());
-    }
-
-    void withdrawOffers() {
-        entries.forEach(entry -> entry.offer().withdraw());
-        entries.clear();
     }
 }

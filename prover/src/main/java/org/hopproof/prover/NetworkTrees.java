@@ -1,172 +1,244 @@
 package org.hopproof.prover;
 
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
 import java.util.List;
-import org.hopproof.core.commitment.Leaves;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.hopproof.core.path.Asn;
 import org.hopproof.core.policy.Policy;
 import org.hopproof.log.directory.NetworkKeys;
-import org.hopproof.prover.CommitmentPlanner.Plan;
 import org.hopproof.prover.ProverStatus.State;
-import org.hopproof.prover.store.CustomerEdits;
-import org.hopproof.prover.store.StoredCommitment;
-import org.hopproof.prover.store.StoredNetwork;
+import org.hopproof.prover.state.PolicyChanges;
+import org.hopproof.prover.state.StateDriver;
+import org.hopproof.prover.state.StateStatus;
+import org.hopproof.prover.state.StateView;
+import org.hopproof.prover.state.States;
+import org.hopproof.prover.state.proto.NetworkState;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-/** Builds the trees of one network's stored commitments, and gives its prover those that it may answer from. */
+/**
+ * Keeps the trees and bundles of one network in step with its record, and gives the prover those that it may answer from.
+ * Thread-safe. No tree is built under its lock.
+ *
+ * <pre>
+ * pending       the tree of this host's last draft. It becomes current if the record shows its root
+ * current       the tree of the record, while the directory has its root. If no draft has built it, the executor does
+ * superseded    earlier current trees, for questions from mirrors that lag
+ * </pre>
+ */
+@SuppressWarnings("ReferenceEquality") // An unchanged record or directory is the same object.
 final class NetworkTrees {
+    private static final Logger LOGGER = LoggerFactory.getLogger(NetworkTrees.class);
+    private static final long RETENTION_NANOS = TimeUnit.SECONDS.toNanos(60);
+    private static final CompletableFuture<Void> COMPLETED = CompletableFuture.completedFuture(null);
+
+    /** Bounds the memory of a network that changes more than once a second. */
+    private static final int MAX_SUPERSEDED_COUNT = 64;
+
+    private record Superseded(CommittedPolicy tree, long sinceNanos) {}
+
     private final Prover prover;
-    private final EpochSet epochs = new EpochSet();
-    private @Nullable CommittedPolicy editedTree;
-    private @Nullable CustomerEdits appliedEdits;
-    private @Nullable Policy budgetPolicy;
+    private final ProverGroup group;
+    private final NetworkBundles bundles;
+    private final List<Superseded> superseded = new ArrayList<>(0);
 
-    NetworkTrees(Prover prover) {
+    private @Nullable CommittedPolicy current;
+    private @Nullable CommittedPolicy pending;
+    private long pendingSinceNanos;
+
+    /** The record whose customers {@link #current} has. */
+    private @Nullable NetworkState appliedRecord;
+
+    /** The current keys of the cached record, and then its retired ones. */
+    private volatile List<NetworkKeys> keys = List.of();
+
+    private volatile CompletableFuture<Void> build = COMPLETED;
+    private boolean isBuilding;
+
+    /** The root of a record whose tree has another. */
+    private ByteString mismatchedRoot = ByteString.EMPTY;
+
+    NetworkTrees(Prover prover, ProverGroup group) {
         this.prover = prover;
+        this.group = group;
+        bundles = new NetworkBundles(group);
     }
 
-    @Nullable
-    CommittedPolicy getCurrent() {
-        return epochs.getCurrent();
+    List<NetworkKeys> listKeys() {
+        return keys;
     }
 
-    @Nullable
-    CommittedPolicy getPending() {
-        return epochs.getPending();
+    void setKeys(List<NetworkKeys> newKeys) {
+        keys = newKeys;
     }
 
-    boolean hasRoot(byte[] root) {
-        return epochs.getAll().stream().anyMatch(tree -> tree.hasRoot(root));
+    /** Completes once no tree of a view before this call is being built. */
+    CompletableFuture<Void> whenBuilt() {
+        return build;
     }
 
-    void setPending(CommittedPolicy tree) {
-        prover.getBudget().setPolicy(tree.policy());
-        epochs.setPending(tree);
-        budgetPolicy = null;
+    synchronized int countStoringRelays() {
+        return bundles.countStoringRelays(current);
     }
 
-    CommittedPolicy buildTree(Plan plan, Round round, NetworkKeys keys) {
-        return new CommittedPolicy(
-                plan.policy(),
-                plan.epoch(),
-                plan.leafCount(),
-                plan.seed(),
-                plan.metadata(),
-                round.keyDirectory(),
-                keys,
-                epochs.getCurrent());
-    }
-
-    /** Returns the commitment that the log holds if the node made it by itself from a stored one, or else null. */
-    @Nullable
-    StoredCommitment deriveCurrent(CommitmentPlanner planner, LoggedNetwork logged, Round round) {
-        StoredNetwork network = prover.getNetwork();
-        NetworkKeys keys = logged.findKeys(network);
-        if (keys == null || logged.getRoot().length == 0 || logged.findCurrentRow(network) != null) {
-            return null;
+    /** Builds the tree of a draft on the calling thread, and returns its root. */
+    byte[] buildPending(NetworkState draft) {
+        CommittedPolicy built = buildTree(draft, States.getKeys(draft));
+        synchronized (this) {
+            pending = built;
+            pendingSinceNanos = group.getClock().getMonotonicNanos();
+            update();
         }
-        int leafCount = logged.directory().getLeafCount(logged.index());
-        // If a provider was not listed at the first epoch, as none is under leaf count 0, the claim is suspended since.
-        List<StoredCommitment> rows = network.commitments().isEmpty() && network.initialPolicy() != null
-                ? List.of(network.createInitialRow(leafCount), network.createInitialRow(0))
-                : network.commitments();
-        return rows.stream()
-                .filter(row -> row.epoch() < logged.getLastEpoch())
-                .map(row -> buildTree(planner.planRecommit(row, logged.getLastEpoch(), leafCount, round), round, keys))
-                .filter(tree -> tree.hasRoot(logged.getRoot()))
-                .findFirst()
-                .map(CommittedPolicy::toStored)
-                .orElse(null);
+        return built.getRoot();
     }
 
-    void buildMissing(LoggedNetwork logged, Round round) {
-        followLog(logged, round);
-        StoredNetwork network = prover.getNetwork();
-        CommittedPolicy current =
-                epochs.getCurrent() == null ? rebuildTree(logged.findCurrentRow(network), logged, round) : null;
-        if (current != null) {
-            prover.getBudget().setPolicy(current.policy());
-            epochs.setCurrent(current);
+    private CommittedPolicy buildTree(NetworkState record, NetworkKeys recordKeys) {
+        CommittedPolicy previous;
+        synchronized (this) {
+            previous = current;
         }
-        CommittedPolicy pending =
-                epochs.getPending() == null ? rebuildTree(logged.findPendingRow(network), logged, round) : null;
-        if (pending != null) {
-            setPending(pending);
-        }
+        return new CommittedPolicy(States.getPolicy(record), record.getCommitment(),  group.getKeyDirectory(), recordKeys, previous);
     }
 
-    /** Returns null if {@code row} is absent or corrupt. */
-    private @Nullable CommittedPolicy rebuildTree(@Nullable StoredCommitment row, LoggedNetwork logged, Round round) {
-        NetworkKeys keys = logged.findKeys(prover.getNetwork());
-        if (row == null
-                || keys == null
-                || row.leafCount() < 1
-                || row.leafCount() > round.directory().getSize()
-                || row.seed().length != Leaves.SEED_LENGTH) {
-            return null;
+    /** See {@link StateDriver.Listener#publishBundle}. */
+    synchronized CompletableFuture<?> publishPending(NetworkState written, boolean isRequired) {
+        CommittedPolicy offered = pending;
+        // No verifier has an answer to refresh before the first epoch.
+        if (offered == null || current == null || !hasRootOf(offered, written)) {
+            return COMPLETED;
         }
-        Policy policy = prover.getNetwork().getEditedPolicy(row);
-        CommittedPolicy tree =
-                buildTree(new Plan(policy, row.epoch(), row.leafCount(), row.seed(), row.metadata()), round, keys);
-        return tree.hasRoot(row.root()) ? tree : null;
-    }
-
-    private void followLog(LoggedNetwork logged, Round round) {
-        epochs.followLog(logged.getLastEpoch(), logged.getRoot(), round.nowNanos());
-        CommittedPolicy pending = epochs.getPending();
-        if (pending != null) {
-            StoredCommitment row = logged.findPendingRow(prover.getNetwork());
-            if (row == null || !pending.hasRoot(row.root())) {
-                epochs.setPending(null);
+        return bundles.offerPending(offered, written, keys.get(0), isRequired).whenComplete((unused, failure) -> {
+            if (failure != null) {
+                discardPending(offered);
             }
+        });
+    }
+
+    private synchronized void discardPending(CommittedPolicy discarded) {
+        if (pending == discarded) {
+            pending = null;
+            update();
         }
     }
 
-    void publish(LoggedNetwork logged, Round round, NetworkKeys keys) {
-        followLog(logged, round);
-        epochs.getAll().forEach(tree -> tree.refreshKeys(round.keyDirectory(), keys));
-        CommittedPolicy current = epochs.getCurrent();
-        if (logged.awaitsRepetition(prover.getNetwork())) {
-            // The stored customers belong to the lost commitment, which the committer is about to repeat.
-            CommittedPolicy pending = epochs.getPending();
-            prover.publish(ProverStatus.of(State.STARTING, 0), null, pending == null ? List.of() : List.of(pending));
-            return;
+    /** Follows the prover's view, the host's key directory and the time. */
+    synchronized void update() {
+        StateView view = prover.getView();
+        NetworkState record = view.status() == StateStatus.READY && !group.isReplaced() ? view.cached() : null;
+        long nowNanos = group.getClock().getMonotonicNanos();
+        if (record == null) {
+            // A restored record may reuse the number of any earlier epoch.
+            current = null;
+            superseded.clear();
+        } else if (current == null || !hasRootOf(current, record)) {
+            followRecord(record, nowNanos);
         }
-        if (current == null) {
-            prover.publish(ProverStatus.of(describeMissingTree(logged), 0), null, epochs.getAll());
-            return;
+        superseded.removeIf(entry -> nowNanos - entry.sinceNanos >= RETENTION_NANOS);
+        if (pending != null && (group.isReplaced() || nowNanos - pendingSinceNanos >= RETENTION_NANOS)) {
+            pending = null;
         }
-        applyCustomerEdits(current, logged);
-        if (epochs.getPending() == null && !current.policy().equals(budgetPolicy)) {
-            budgetPolicy = current.policy();
-            prover.getBudget().setPolicy(budgetPolicy);
-        }
-        prover.publish(ProverStatus.of(State.READY, current.getEpoch()), current, epochs.getAll());
-    }
-
-    private void applyCustomerEdits(CommittedPolicy current, LoggedNetwork logged) {
-        CustomerEdits edits = prover.getNetwork().customerEdits();
-        if (current != editedTree || !edits.equals(appliedEdits)) {
-            // The tree may have edits that the store has dropped with a lost commitment.
-            StoredCommitment row = logged.findCurrentRow(prover.getNetwork());
-            Policy policy = edits.applyTo(row == null ? current.policy() : row.policy());
+        if (record != null && current != null && hasRootOf(current, record) && record != appliedRecord) {
+            Policy policy = States.getPolicy(record);
             if (!policy.equals(current.policy())) {
-                prover.getBudget().setPolicy(policy);
                 current.replaceCustomers(policy);
             }
-            editedTree = current;
-            appliedEdits = edits;
+            appliedRecord = record;
+        }
+        List<CommittedPolicy> earlier = superseded.isEmpty() ? List.of() : superseded.stream().map(Superseded::tree).toList();
+        if (record != null) {
+            KeyDirectory directory = group.getKeyDirectory();
+            earlier.forEach(tree -> tree.refreshKeys(directory, keys.get(0)));
+            if (current != null) {
+                current.refreshKeys(directory, keys.get(0));
+                bundles.offerCurrent(current, record, keys.get(0));
+            }
+        }
+        bundles.withdrawOthers(current, pending);
+        prover.publishTrees(
+                computeStatus(view, record),
+                current, earlier, pending);
+    }
+
+    private static boolean hasRootOf(CommittedPolicy tree, NetworkState record) {
+        return tree.hasRoot(record.getCommitment().getRoot().toByteArray());
+    }
+
+    private void followRecord(NetworkState record, long nowNanos) {
+        if (pending != null && hasRootOf(pending, record)) {
+            replaceCurrent(pending, nowNanos);
+            pending = null;
+        } else if (!isBuilding && !mismatchedRoot.equals(record.getCommitment().getRoot())) {
+            isBuilding = true;
+            CompletableFuture<Void> started = new CompletableFuture<>();
+            build = started;
+            group.buildTree(() -> buildCurrent(record, started), current == null ? null : started);
         }
     }
 
-    private State describeMissingTree(LoggedNetwork logged) {
-        if (epochs.getPending() != null) {
-            return State.STARTING;
+    private void replaceCurrent(@Nullable CommittedPolicy next, long nowNanos) {
+        if (current != null) {
+            superseded.add(0, new Superseded(current, nowNanos));
+            superseded.subList(Math.min(superseded.size(), MAX_SUPERSEDED_COUNT), superseded.size()).clear();
         }
-        if (logged.getRoot().length > 0) {
-            return prover.hasPartners() ? State.CATCHING_UP : State.COMMITMENT_LOST;
+        current = next;
+        appliedRecord = null;
+    }
+
+    /** The tree before it stays current meanwhile. It answers only questions that cite its own epoch. */
+    private void buildCurrent(NetworkState record, CompletableFuture<Void> started) {
+        CommittedPolicy built = null;
+        try {
+            built = buildTree(record, keys.get(0));
+        } catch (RuntimeException e) {
+            LOGGER.error("Cannot build the tree of {}", Asn.format(prover.getAsn()), e);
         }
-        // A network that has committed before may have changed its policy since it was provisioned.
-        return prover.getNetwork().initialPolicy() == null || logged.getLastEpoch() > 0
-                ? State.NO_POLICY
-                : State.STARTING;
+        CompletableFuture<Void> next;
+        synchronized (this) {
+            isBuilding = false;
+            build = COMPLETED;
+            boolean isMatch = built != null && hasRootOf(built, record);
+            if (current == null || current.getEpoch() <= record.getCommitment().getEpoch()) {
+                replaceCurrent(isMatch ? built : null, group.getClock().getMonotonicNanos());
+            }
+            if (!isMatch) {
+                handleMismatch(record.getCommitment().getRoot());
+            }
+            update();
+            next = build;
+        }
+        next.thenRun(() -> started.complete(null));
+    }
+
+    /**
+     * A write that was planned before a forced recovery can hold a root over another order of ASNs. A new epoch repairs
+     * that. It is written only once, so that hosts that disagree do not commit for ever.
+     */
+    private void handleMismatch(ByteString root) {
+        LOGGER.error("The tree of {} lacks the root of its record", Asn.format(prover.getAsn()));
+        if (mismatchedRoot.isEmpty()) {
+            group.submitChange(prover.getAsn(), PolicyChanges.requestEpoch());
+        }
+        mismatchedRoot = root;
+    }
+
+    private ProverStatus computeStatus(StateView view, @Nullable NetworkState record) {
+        if (group.isReplaced()) {
+            return ProverStatus.REPLACED;
+        }
+        if (record != null && mismatchedRoot.equals(record.getCommitment().getRoot())) {
+            return ProverStatus.ROOT_MISMATCH;
+        }
+        // Other hosts find this one only once it has bound itself.
+        if ((record != null || view.status() == StateStatus.NO_POLICY)
+                && !prover.isServing()
+                && !group.isBound(prover.getAsn(), view.logView().directory())) {
+            return ProverStatus.STARTING;
+        }
+        return current == null
+                ? ProverStatus.createWithoutTree(view)
+                : new ProverStatus(State.READY, current.getEpoch(), null);
     }
 }

@@ -1,158 +1,177 @@
 package org.hopproof.prover;
 
+import io.netty.util.concurrent.DefaultThreadFactory;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.io.Closeable;
 import java.io.IOException;
-import java.nio.file.Path;
+import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.EnumMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.Semaphore;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicIntegerArray;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.Consumer;
-import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.hopproof.core.path.Asn;
+import org.hopproof.log.client.LogClient;
 import org.hopproof.log.client.LogMirror;
 import org.hopproof.log.client.LogView;
 import org.hopproof.log.directory.Directory;
 import org.hopproof.log.directory.NetworkKeys;
 import org.hopproof.net.Clock;
+import org.hopproof.net.DurableFiles;
 import org.hopproof.net.Fingerprint;
+import org.hopproof.net.Identity;
 import org.hopproof.net.TaskGuard;
 import org.hopproof.prover.ProverStatus.State;
-import org.hopproof.prover.budget.BudgetGroup;
+import org.hopproof.prover.budget.Budget;
+import org.hopproof.prover.budget.BudgetReport;
 import org.hopproof.prover.budget.BudgetSettings;
-import org.hopproof.prover.budget.BudgetState;
-import org.hopproof.prover.replication.CustomerChange;
-import org.hopproof.prover.replication.FormerHosts;
-import org.hopproof.prover.replication.Partner;
-import org.hopproof.prover.replication.PartnerTable;
-import org.hopproof.prover.replication.Replicator;
+import org.hopproof.prover.state.Change;
+import org.hopproof.prover.state.LocalWriter;
+import org.hopproof.prover.state.NetworkOrigin;
+import org.hopproof.prover.state.StateCache;
+import org.hopproof.prover.state.StateDriver;
+import org.hopproof.prover.state.StateView;
+import org.hopproof.prover.state.States;
+import org.hopproof.prover.state.WriterKey;
+import org.hopproof.prover.state.proto.NetworkState;
 import org.hopproof.prover.store.DataDirectoryLock;
-import org.hopproof.prover.store.NodeStore;
-import org.hopproof.prover.store.StoredNetwork;
 import org.hopproof.transport.AnswerWriter;
 import org.hopproof.transport.BundlePublisher;
+import org.hopproof.transport.HostTransport;
 import org.hopproof.transport.Question;
 import org.hopproof.transport.QuestionHandler;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Runs the provers of one host, with their store, their budgets and one thread for all commits. Thread-safe. */
+/**
+ * Runs the provers of one host, and its mirror of the log. Thread-safe.
+ *
+ * <p>Each sync reaches the provers before the mirror shows it. So the mirror's lease covers the record of every network.
+ */
 public final class ProverGroup implements QuestionHandler, Closeable {
-    public static final String LEDGER_DIRECTORY = "ledger";
-
     private static final Logger LOGGER = LoggerFactory.getLogger(ProverGroup.class);
-    private static final long POLL_INTERVAL_MILLIS = 500;
-    private static final long RETRY_DELAY_MILLIS = 200;
-    private static final String STOPPED = "the node stopped";
 
-    private record Delivery(Fingerprint sender, List<StoredNetwork> copies, CompletableFuture<Void> result) {}
+    /**
+     * How long the mirror withholds a sync while the host builds the trees of other hosts' epochs. A verifier that sees
+     * its own epoch without the tree can decide no route.
+     */
+    private static final long TREE_WAIT_MILLIS = 100;
+
+    final QuestionCounters questionCounters;
 
     private final Fingerprint host;
-    private final LogMirror mirror;
     private final Clock clock;
-    private final NodeStore store;
+    private final HostFiles files;
     private final DataDirectoryLock lock;
+    private final StateCache cache;
     private final List<Prover> provers;
     private final Int2ObjectOpenHashMap<Prover> proverByAsn = new Int2ObjectOpenHashMap<>(16, 0.5f);
-    private final Committer committer;
-    private final PartnerTable partnerTable;
-    private final FormerHosts formerHosts;
-    private final AtomicLong credentialVersion = new AtomicLong();
-    private final Queue<Delivery> deliveries = new ConcurrentLinkedQueue<>();
+    private final ThreadPoolExecutor executor = createExecutor();
+    private final StateDriver driver;
+    private final LogMirror mirror;
     private final Responder responder;
-    private final SettingsCoordinator settingsCoordinator;
-    private final BudgetOpener budgetOpener;
-    private final PartnerCatchUp catchUp;
-    private final AnswerCheck answerCheck;
-    private final ReadBarrier readBarrier;
-    private final Queue<ChangeRequest> requests = new ConcurrentLinkedQueue<>();
-    private final Semaphore wakeups = new Semaphore(0);
-    private final Consumer<LogView> syncListener = this::handleSync;
+    private final FileUpdater fileUpdater;
+    private final AtomicLong credentialVersion = new AtomicLong();
+    private final AtomicIntegerArray stateCounts = new AtomicIntegerArray(State.values().length);
+    private final Queue<CompletableFuture<?>> awaitedTrees = new ConcurrentLinkedQueue<>();
     private final CompletableFuture<Void> ready = new CompletableFuture<>();
-    private final Thread thread = TaskGuard.createThread("committer", this::runCommitter);
-    private volatile @Nullable BudgetGroup budgets;
-    private volatile @Nullable Replicator replicator;
+
+    private volatile KeyDirectory keyDirectory;
     private volatile @Nullable BundlePublisher publisher;
-    private volatile boolean isStopped;
+    private volatile boolean isReplaced;
+    private volatile boolean haveKeysChanged = true;
     private Map<State, Integer> loggedCounts = Map.of();
-    private @Nullable Directory lastSyncDirectory;
 
     private ProverGroup(
-            Path dataDirectory,
-            NodeStore store,
-            Fingerprint host,
-            BudgetSettings budgetSettings,
-            LogMirror mirror,
-            Clock clock)
-            throws IOException {
-        this.store = store;
-        this.host = host;
-        this.mirror = mirror;
+            HostFiles files,
+            DataDirectoryLock lock,
+            StateCache cache,
+            List<NetworkOrigin> origins,
+            WriterKey key,
+            BudgetSettings limits,
+            LogClient client,
+            Clock clock) {
+        this.files = files;
+        this.lock = lock;
+        this.cache = cache;
         this.clock = clock;
-        partnerTable = new PartnerTable(host);
-        formerHosts = new FormerHosts(dataDirectory);
-        List<StoredNetwork> networks = store.loadNetworks();
-        QuestionCounters questionCounters = new QuestionCounters(networks.size());
-        provers = IntStream.range(0, networks.size())
-                .mapToObj(index -> new Prover(
-                        networks.get(index),
-                        this::submitRequest,
-                        partnerTable,
-                        mirror,
-                        credentialVersion,
-                        questionCounters,
-                        index))
+        host = key.getFingerprint();
+        LogView unsynced = LogView.createUnsynced(Directory.createEmpty(client.getFederation()));
+        keyDirectory = new KeyDirectory(unsynced.directory(), origins.size());
+        questionCounters = new QuestionCounters(origins.size());
+        provers = IntStream.range(0, origins.size())
+                .mapToObj(index -> new Prover(this, index, origins.get(index), unsynced))
                 .toList();
         provers.forEach(prover -> proverByAsn.put(prover.getAsn(), prover));
-        committer =
-                new Committer(provers, store, mirror, host, clock, wakeups::release, new LocalNetworks(), formerHosts);
+        stateCounts.set(State.STARTING.ordinal(), provers.size());
+        LocalWriter writer =
+                new LocalWriter(client.getFederation(), key, limits, new RetainingScheme(), clock, new SecureRandom());
+        driver = new StateDriver(writer, origins, client, cache, new RecordListener(), executor);
+        mirror = driver.getMirror();
         responder = new Responder(mirror, questionCounters);
-        settingsCoordinator = new SettingsCoordinator(mirror, provers, partnerTable);
-        budgetOpener = new BudgetOpener(
-                dataDirectory.resolve(LEDGER_DIRECTORY),
-                store,
-                host,
-                budgetSettings,
-                clock,
-                provers,
-                settingsCoordinator);
-        catchUp = new PartnerCatchUp(mirror, partnerTable, settingsCoordinator, new LocalNetworks());
-        answerCheck = new AnswerCheck(mirror, host, clock, committer::getAppliedView, catchUp);
-        readBarrier = new ReadBarrier(mirror, host, answerCheck, catchUp, new LocalNetworks());
-        lock = DataDirectoryLock.acquire(dataDirectory);
+        fileUpdater = new FileUpdater(files, key, origins, provers);
+        mirror.addListener(view -> reportStates());
+    }
+
+    private static ThreadPoolExecutor createExecutor() {
+        int threadCount = Runtime.getRuntime().availableProcessors();
+        ThreadPoolExecutor pool = new ThreadPoolExecutor(
+                threadCount,
+                threadCount,
+                1,
+                TimeUnit.MINUTES,
+                new LinkedBlockingQueue<>(),
+                new DefaultThreadFactory("tree-builder", true),
+                new ThreadPoolExecutor.DiscardPolicy());
+        pool.allowCoreThreadTimeOut(true);
+        return pool;
     }
 
     /**
-     * Loads the networks in {@code dataDirectory} and returns without waiting for the log. After the first sync the
-     * group rebuilds its trees, binds each unbound network to {@code host}, and commits the initial policies.
+     * Opens the cached records and returns without waiting for the log. After the first sync the group builds its trees,
+     * creates the records that are missing, and binds the host. Closing the group leaves {@code client} open.
+     *
+     * @param limits those of the host's configuration
      */
     public static ProverGroup start(
-            Path dataDirectory, Fingerprint host, BudgetSettings budgetSettings, LogMirror mirror, Clock clock)
+            HostFiles files, Identity identity, BudgetSettings limits, LogClient client, Clock clock)
             throws IOException {
-        NodeStore store = NodeStore.open(dataDirectory);
+        DurableFiles.createSecretDirectory(files.dataDirectory());
+        DataDirectoryLock lock = DataDirectoryLock.acquire(files.dataDirectory());
+        StateCache cache = null;
         try {
-            ProverGroup group = new ProverGroup(dataDirectory, store, host, budgetSettings, mirror, clock);
-            mirror.addListener(group.syncListener);
-            group.thread.start();
+            List<NetworkOrigin> origins = files.loadOrigins(identity.getFingerprint(), limits);
+            cache = StateCache.open(files.dataDirectory(), clock);
+            ProverGroup group =
+                    new ProverGroup(files, lock, cache, origins, new WriterKey(identity), limits, client, clock);
+            group.driver.start();
             return group;
         } catch (IOException | RuntimeException e) {
-            store.close();
+            try (lock) {
+                if (cache != null) {
+                    cache.close();
+                }
+            }
             throw e;
         }
+    }
+
+    public LogMirror getMirror() {
+        return mirror;
+    }
+
+    public HostFiles getFiles() {
+        return files;
     }
 
     /** Returns the provers in ascending order of ASN. */
@@ -160,18 +179,14 @@ public final class ProverGroup implements QuestionHandler, Closeable {
         return provers;
     }
 
-    /** Connects to the other hosts of the networks, now and whenever a standby is added. Call it once. */
-    public void startReplication(Replicator.Settings settings) throws IOException {
-        settingsCoordinator.setSettings(settings.sharedSettings());
-        formerHosts.scheduleSettingsFetch(settings, settingsCoordinator::getMovingNetworks);
-        replicator = new Replicator(settings, partnerTable, new LocalNetworks(), store, mirror);
+    public @Nullable Prover findProver(int asn) {
+        return proverByAsn.get(asn);
     }
 
     /** Offers the networks' bundles to {@code newPublisher}, now and for each new epoch. Call it once. */
     public void startPublishing(BundlePublisher newPublisher) {
         publisher = newPublisher;
-        committer.setPublisher(newPublisher);
-        wakeups.release();
+        provers.forEach(prover -> prover.trees.update());
     }
 
     public SealingStatus getSealingStatus(Prover prover) {
@@ -179,106 +194,70 @@ public final class ProverGroup implements QuestionHandler, Closeable {
         return SealingStatus.read(prover, started == null ? 0 : started.getRelayCount());
     }
 
-    /** Returns the other hosts of this host's networks. */
-    public List<Partner> getPartners() {
-        return partnerTable.getPartners();
-    }
-
-    /** Returns the number of networks with a change that another of their hosts has not confirmed. */
-    public int countUnreplicated() {
-        return (int) provers.stream()
-                .filter(prover -> !prover.hasAllCopies() || !settingsCoordinator.isReplicated(prover))
-                .count();
-    }
-
-    /** Stops all provers for good, because another process has started with this host's key. */
+    /** Stops all provers and their writes for good, because another process has started with this host's key. */
     public void markReplaced() {
-        answerCheck.markReplaced();
-        committer.markReplaced();
-        wakeups.release();
+        isReplaced = true;
+        driver.stopWriting("another process has started with this host's key");
+        provers.forEach(prover -> prover.trees.update());
     }
 
-    public @Nullable Prover findProver(int asn) {
-        return proverByAsn.get(asn);
-    }
-
-    /** Returns a number that changes after any network's credential has been replaced, and rarely otherwise. */
+    /** Returns a number that changes after any network's credential has been replaced. */
     public long getCredentialVersion() {
         return credentialVersion.get();
     }
 
-    /**
-     * Returns whether the log shows that no credential of {@code prover} has been replaced. It cannot before the first
-     * sync, because the disk may be old, nor while it is stale if another host could have replaced one.
-     */
-    public boolean isSecretsVersionConfirmed(Prover prover) {
-        LogView view = mirror.getView();
-        LoggedNetwork logged = LoggedNetwork.find(view.directory(), prover.getAsn());
-        return logged != null
-                && !logged.isOutdatedAfterPromotion(prover.getNetwork())
-                && (!logged.needsHistory(host) || isAdmissionApplied(logged, prover))
-                && (view.isUsable(clock) || !(prover.hasPartners() || mirror.isDenied()));
+    /** Returns why the cache lacks a record that is in effect, or nothing. */
+    public Optional<String> findCacheFailure() {
+        return driver.findCacheFailure();
     }
 
-    private boolean isAdmissionApplied(LoggedNetwork logged, Prover prover) {
-        LoggedNetwork applied = LoggedNetwork.find(committer.getAppliedView().directory(), prover.getAsn());
-        return applied != null
-                && applied.getAdmissionRevision() == logged.getAdmissionRevision()
-                && !prover.isOutdated();
-    }
-
-    public SettingsCoordinator getSettingsCoordinator() {
-        return settingsCoordinator;
-    }
-
-    public AnswerCheck getAnswerCheck() {
-        return answerCheck;
-    }
-
-    public ReadBarrier getReadBarrier() {
-        return readBarrier;
-    }
-
-    /** Returns the budgets, or null before the first log sync. */
-    public @Nullable BudgetGroup findBudgets() {
-        return budgets;
-    }
-
-    /** Completes when the group {@link #isSettled} for the first time. Fails if the store or ledger does. */
+    /** Completes when the group {@link #isSettled} for the first time. Fails if it is closed before. */
     public CompletableFuture<Void> whenReady() {
         return ready.copy();
     }
 
-    /** Returns whether each prover is ready, or lacks what the hosts that reply cannot give it. */
+    /** Returns whether the host has synced, and each prover is ready or waits for an operator or another host. */
     public boolean isSettled() {
-        return provers.stream().noneMatch(prover -> {
-                    State state = prover.getStatus().state();
-                    return state == State.STARTING
-                            || (state == State.READY && prover.getInSyncStatus().isAwaited());
-                })
-                && getPartners().stream().allMatch(partner -> partner.isUp() || partner.isDown())
-                && (getPartners().isEmpty() || catchUp.isCaughtUp(mirror.getView()));
+        return stateCounts.get(State.STARTING.ordinal()) == 0 && mirror.getView().isSynced();
     }
 
     /** Returns whether routers should use this host for any of its networks. */
     public boolean isServingAny() {
-        return provers.stream().anyMatch(answerCheck::isServing);
+        return stateCounts.get(State.READY.ordinal()) + stateCounts.get(State.NO_POLICY.ordinal()) > 0;
     }
 
     /** Returns the number of provers in each state that has any. */
     public Map<State, Integer> countByState() {
-        return countStates(provers.stream().map(answerCheck::getStatus));
-    }
-
-    /** Like {@link #countByState}, for the provers that accept no credential. */
-    public Map<State, Integer> countOutdatedByState() {
-        return countStates(provers.stream().filter(Prover::isOutdated).map(answerCheck::getStatus));
-    }
-
-    private static Map<State, Integer> countStates(Stream<ProverStatus> statuses) {
         Map<State, Integer> counts = new EnumMap<>(State.class);
-        statuses.forEach(status -> counts.merge(status.state(), 1, Integer::sum));
+        for (State state : State.values()) {
+            int count = stateCounts.get(state.ordinal());
+            if (count > 0) {
+                counts.put(state, count);
+            }
+        }
         return counts;
+    }
+
+    /** Returns the number of budgets in each status that has any. It omits the networks that have left this host. */
+    public Map<BudgetReport.Status, Integer> countBudgetsByStatus() {
+        Map<BudgetReport.Status, Integer> counts = new EnumMap<>(BudgetReport.Status.class);
+        for (Prover prover : provers) {
+            Budget budget = prover.findBudget();
+            if (budget != null && prover.getStatus().state() != State.MOVED) {
+                counts.merge(budget.getStatus(), 1, Integer::sum);
+            }
+        }
+        return counts;
+    }
+
+    /** Returns a network that {@code directory} binds to this host, whose keys may sign for the host. */
+    public Optional<HostTransport.Signer> findSigner(Directory directory) {
+        return provers.stream()
+                .filter(prover -> isBound(prover.getAsn(), directory))
+                .flatMap(prover -> prover.trees.listKeys().stream()
+                        .filter(keys -> directory.isCurrentKey(prover.getAsn(), keys.getSigningKey()))
+                        .map(keys -> new HostTransport.Signer(prover.getAsn(), keys)))
+                .findFirst();
     }
 
     @Override
@@ -288,281 +267,173 @@ public final class ProverGroup implements QuestionHandler, Closeable {
 
     @Override
     public void handleQuestions(Question[] questions, int count, AnswerWriter writer) {
-        boolean isFollowingLog = answerCheck.isFollowingLog();
+        // Without the log, the host cannot know of a revocation or of another host's change.
+        boolean isFollowingLog = mirror.getView().isUsable(clock);
         @Nullable Prover[] batch = new Prover[count];
         for (int index = 0; isFollowingLog && index < count; index++) {
-            Prover prover = proverByAsn.get(questions[index].prover);
-            batch[index] = prover == null || answerCheck.findDenial(prover) != null ? null : prover;
+            batch[index] = proverByAsn.get(questions[index].prover);
         }
         responder.answerQuestions(batch, questions, writer);
     }
 
-    /** Runs on the mirror's thread, so that open sessions lose a replaced credential while the committer is blocked. */
-    private void handleSync(LogView view) {
-        wakeups.release();
-        catchUp.advance();
-        budgetOpener.handleSync(view);
-        Directory previous = lastSyncDirectory;
-        lastSyncDirectory = view.directory();
-        if (previous == null || !view.directory().sharesNetworks(previous)) {
-            provers.forEach(Prover::updateCredentialVersion);
+    Fingerprint getHost() {
+        return host;
+    }
+
+    Clock getClock() {
+        return clock;
+    }
+
+    KeyDirectory getKeyDirectory() {
+        return keyDirectory;
+    }
+
+    @Nullable
+    BundlePublisher findPublisher() {
+        return publisher;
+    }
+
+    boolean isReplaced() {
+        return isReplaced;
+    }
+
+    boolean isBound(int asn, Directory directory) {
+        int index = directory.findIndex(asn);
+        return index >= 0 && directory.isHostedBy(index, directory.findHostIndex(host));
+    }
+
+    CompletableFuture<Change.Receipt> submitChange(int asn, Change change) {
+        return driver.submitChange(asn, change);
+    }
+
+    /** @param replacement completes with the tree if that replaces a served one; null otherwise */
+    void buildTree(Runnable task, @Nullable CompletableFuture<?> replacement) {
+        if (replacement != null) {
+            awaitedTrees.add(replacement);
+        }
+        executor.execute(TaskGuard.guardTask(task));
+    }
+
+    void recordTransition(State previous, State next) {
+        stateCounts.incrementAndGet(next.ordinal());
+        if (stateCounts.decrementAndGet(previous.ordinal()) == 0 && previous == State.STARTING) {
+            executor.execute(this::finishStart);
         }
     }
 
-    private void submitRequest(ChangeRequest request) {
-        requests.add(request);
-        wakeups.release();
-        if (isStopped) {
-            request.result().completeExceptionally(new ProverUnavailableException(STOPPED));
+    /** Runs on the executor, since it may write files. */
+    private void finishStart() {
+        if (isSettled()) {
+            fileUpdater.updateFiles();
+            ready.complete(null);
         }
     }
 
-    private void runCommitter() {
-        try {
-            waitForFirstSync();
-            catchUp.advance();
-            openBudgets(mirror.getView().directory());
-            committer.rebuildTrees();
-            runRounds();
-        } catch (InterruptedException e) {
-            Thread.currentThread().interrupt();
-        } catch (IOException | RuntimeException e) {
-            if (!isStopped) {
-                LOGGER.error("the committer failed, so this host answers and commits nothing until it restarts", e);
-                provers.forEach(prover -> prover.publish(ProverStatus.of(State.FAILED, 0), null, List.of()));
-                // Whoever waits for the start reports an earlier failure.
-                if (ready.isDone()) {
-                    TaskGuard.reportFatalFailure(thread.getName(), e);
-                }
-            }
-            ready.completeExceptionally(e);
-        } finally {
-            isStopped = true;
-            ready.completeExceptionally(new ProverUnavailableException(STOPPED));
-            drainRequests();
-            committer.failRequests(STOPPED);
-            deliveries.forEach(delivery -> delivery.result().completeExceptionally(new IOException(STOPPED)));
-        }
-    }
-
-    private void waitForFirstSync() throws InterruptedException {
-        while (!mirror.getView().isSynced()) {
-            drainRequests();
-            committer.stopIfExcluded();
-            wakeups.tryAcquire(POLL_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
-        }
-    }
-
-    private void openBudgets(Directory directory) throws IOException {
-        BudgetGroup group = budgetOpener.openBudgets(directory, this::updateBudgetState);
-        budgets = group;
-        group.startCheckpoints(mirror, host, this::findSigner, settingsCoordinator::getGeneration);
-    }
-
-    private CompletableFuture<?> updateBudgetState(int asn, UnaryOperator<BudgetState> update) {
-        return proverByAsn
-                .get(asn)
-                .updateSecrets(
-                        secrets -> secrets.withBudgetState(update.apply(BudgetState.decode(secrets.budgetState()))));
-    }
-
-    /** Returns a network that {@code directory} binds to this host, whose keys may sign for the host. */
-    public Optional<BudgetGroup.Signer> findSigner(Directory directory) {
-        int hostIndex = directory.findHostIndex(host);
-        for (Prover prover : provers) {
-            int index = directory.findIndex(prover.getAsn());
-            if (index >= 0 && directory.isHostedBy(index, hostIndex)) {
-                NetworkKeys keys = prover.getNetwork().secrets().findKeys(directory.getSigningKey(index));
-                if (keys != null) {
-                    return Optional.of(new BudgetGroup.Signer(prover.getAsn(), keys));
-                }
-            }
-        }
-        return Optional.empty();
-    }
-
-    private void runRounds() throws InterruptedException {
-        String lastFailure = "";
-        List<Boolean> lastHealth = List.of();
-        while (!isStopped) {
-            wakeups.drainPermits();
-            if (drainRequests()) {
-                refreshDirectory();
-            }
-            List<Partner> partners = getPartners();
-            List<Boolean> health = partners.stream().map(Partner::isDown).toList();
-            if (!health.equals(lastHealth)) {
-                // A lost contact must reach the log when it happens, and not with the next change of customers.
-                lastHealth = health;
-                committer.activateAll();
-            }
-            try {
-                mergeDeliveries();
-                boolean hasMoreWork = committer.runRound();
-                lastFailure = "";
-                if (!hasMoreWork && !ready.isDone() && isSettled()) {
-                    ready.complete(null);
-                }
-                reportStates();
-                if (!hasMoreWork) {
-                    wakeups.tryAcquire(POLL_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
-                }
-            } catch (IOException e) {
-                if (!lastFailure.equals(e.getMessage())) {
-                    lastFailure = String.valueOf(e.getMessage());
-                    LOGGER.warn("{}; retrying", lastFailure);
-                }
-                // A start raises the fence, which a full disk cannot record.
-                if (!ready.isDone() && isSettled()) {
-                    ready.complete(null);
-                }
-                reportStates();
-                Thread.sleep(RETRY_DELAY_MILLIS);
-            }
-        }
-    }
-
-    /** A merge reconciles all waiting networks, so those of one sender share one. */
-    private void mergeDeliveries() {
-        Map<Fingerprint, List<Delivery>> batches = new LinkedHashMap<>();
-        for (Delivery delivery = deliveries.poll(); delivery != null; delivery = deliveries.poll()) {
-            batches.computeIfAbsent(delivery.sender(), sender -> new ArrayList<>())
-                    .add(delivery);
-        }
-        batches.forEach((sender, batch) -> {
-            try {
-                committer.mergeCopies(
-                        sender,
-                        batch.stream()
-                                .flatMap(delivery -> delivery.copies().stream())
-                                .toList());
-                batch.forEach(delivery -> delivery.result().complete(null));
-            } catch (IOException e) {
-                batch.forEach(delivery -> delivery.result().completeExceptionally(e));
-            }
-        });
-    }
-
-    /** What the replicator sees of this group. */
-    private final class LocalNetworks implements Replicator.Local {
-        @Override
-        public StoredNetwork getNetwork(int asn) {
-            return proverByAsn.get(asn).getNetwork();
-        }
-
-        @Override
-        public int getNetworkCount() {
-            return provers.size();
-        }
-
-        @Override
-        public boolean isOutdated() {
-            return provers.stream().anyMatch(Prover::isOutdated);
-        }
-
-        @Override
-        public @Nullable BudgetGroup findBudgets() {
-            return isStopped ? null : budgets;
-        }
-
-        @Override
-        public boolean hasLoggedLedger() {
-            return budgetOpener.hasLoggedLedger();
-        }
-
-        @Override
-        public CompletableFuture<Void> mergeCopies(Fingerprint sender, List<StoredNetwork> copies) {
-            Delivery delivery = new Delivery(sender, copies, new CompletableFuture<>());
-            deliveries.add(delivery);
-            wakeups.release();
-            return delivery.result();
-        }
-
-        @Override
-        public CompletableFuture<Boolean> applyChange(CustomerChange change) {
-            return proverByAsn.get(change.asn()).applyForwardedChange(change);
-        }
-
-        @Override
-        public CompletableFuture<?> grantHandover(int asn, int fence) {
-            return proverByAsn.get(asn).grantHandover(fence);
-        }
-
-        @Override
-        public void handleProgress() {
-            catchUp.advance();
-            wakeups.release();
-        }
-    }
-
-    /** Returns whether there was a request. */
-    private boolean drainRequests() {
-        boolean hasRequest = false;
-        for (ChangeRequest request = requests.poll(); request != null; request = requests.poll()) {
-            committer.addRequest(request);
-            hasRequest = true;
-        }
-        return hasRequest;
-    }
-
-    /** Lets a change see an ASN that was listed, or a change that another host made, a moment ago. Without the log, the older directory is used. */
-    private void refreshDirectory() throws InterruptedException {
-        try {
-            mirror.syncNow().get(POLL_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
-        } catch (ExecutionException | TimeoutException e) {
-            LOGGER.debug("no log sync before a policy change: {}", e.toString());
-        }
-    }
-
+    /** Runs on the mirror's thread. */
     private void reportStates() {
-        Map<State, Integer> counts = countStates(provers.stream().map(Prover::getStatus));
+        if (isSettled() && (!ready.isDone() || fileUpdater.isUpdateDue())) {
+            executor.execute(this::finishStart);
+        }
+        Map<State, Integer> counts = countByState();
         counts.forEach((state, count) -> {
-            if (!count.equals(loggedCounts.get(state))) {
-                logState(state, count);
+            if (state != State.STARTING && state != State.READY && !count.equals(loggedCounts.get(state))) {
+                provers.stream()
+                        .filter(prover -> prover.getStatus().state() == state)
+                        .findFirst()
+                        .ifPresent(first -> LOGGER.warn(
+                                "{}{} cannot answer: {}",
+                                Asn.format(first.getAsn()),
+                                count > 1 ? " and " + (count - 1) + " more" : "",
+                                first.getStatus().describeCause()));
             }
         });
         loggedCounts = counts;
     }
 
-    private void logState(State state, int count) {
-        Prover first = provers.stream()
-                .filter(prover -> prover.getStatus().state() == state)
-                .findFirst()
-                .orElseThrow();
-        String operatorAction = first.getStatus().operatorAction();
-        if (operatorAction != null) {
-            LOGGER.warn(
-                    "{}{} cannot answer: {}",
-                    Asn.format(first.getAsn()),
-                    count > 1 ? " and " + (count - 1) + " more" : "",
-                    operatorAction);
-        } else if (state == State.READY) {
-            LOGGER.debug("{} of {} networks are committed", count, provers.size());
+    /** Keeps the tree of each draft, so that the host need not build it again once the log has its root. */
+    private final class RetainingScheme extends TreeScheme {
+        @Override
+        public byte[] computeRoot(NetworkState state, Directory directory) {
+            return proverByAsn.get(state.getAsn()).trees.buildPending(state);
         }
     }
 
-    /** Stops committing. A change in progress is resolved at the next start. */
+    @SuppressWarnings("ReferenceEquality") // An unchanged record or directory is the same object.
+    private final class RecordListener implements StateDriver.Listener {
+        private @Nullable Directory lastDirectory;
+
+        @Override
+        public boolean beginViews(Directory directory) {
+            KeyDirectory previous = keyDirectory;
+            if (directory != lastDirectory) {
+                lastDirectory = directory;
+                keyDirectory = previous.update(directory);
+            }
+            return keyDirectory != previous;
+        }
+
+        @Override
+        public void applyView(int asn, StateView view) {
+            Prover prover = proverByAsn.get(asn);
+            NetworkState previous = prover.findRecord();
+            NetworkState record = view.cached() == null ? previous : view.cached();
+            if (record != null
+                    && (prover.trees.listKeys().isEmpty()
+                            || previous == null
+                            || !record.getKeys().equals(previous.getKeys()))) {
+                prover.trees.setKeys(States.listKeys(record));
+                haveKeysChanged = true;
+            }
+            boolean isFirstRecord = view.cached() != null && prover.getView().cached() == null;
+            prover.setView(view);
+            if (record != null && previous != null && !record.getCredentials().equals(previous.getCredentials())) {
+                credentialVersion.incrementAndGet();
+            }
+            if (isFirstRecord || haveKeysChanged || (record != null && previous != null && !record.getWritersList().equals(previous.getWritersList()))) {
+                fileUpdater.requestUpdate();
+            }
+            prover.trees.update();
+        }
+
+        @Override
+        public void finishViews() {
+            if (haveKeysChanged) {
+                haveKeysChanged = false;
+                mirror.getClient().setHostedKeys(listHostedKeys());
+            }
+            List<CompletableFuture<?>> trees = new ArrayList<>();
+            for (CompletableFuture<?> tree = awaitedTrees.poll(); tree != null; tree = awaitedTrees.poll()) {
+                trees.add(tree);
+            }
+            CompletableFuture.allOf(trees.toArray(CompletableFuture<?>[]::new))
+                    .completeOnTimeout(null, TREE_WAIT_MILLIS, TimeUnit.MILLISECONDS)
+                    .join();
+        }
+
+        /** A register that lists this host admits it under any key. */
+        private List<Map.Entry<Integer, NetworkKeys>> listHostedKeys() {
+            List<NetworkKeys> anyKeys = List.of(NetworkKeys.generate());
+            return provers.stream()
+                    .flatMap(prover -> (prover.trees.listKeys().isEmpty() ? anyKeys : prover.trees.listKeys())
+                            .stream().map(keys -> Map.entry(prover.getAsn(), keys)))
+                    .toList();
+        }
+
+        @Override
+        public CompletableFuture<?> publishBundle(NetworkState state, boolean isRequired) {
+            return proverByAsn.get(state.getAsn()).trees.publishPending(state, isRequired);
+        }
+    }
+
+    /** Fails the changes that are not acknowledged. The log may still apply them. */
     @Override
     public void close() throws IOException {
-        isStopped = true;
-        mirror.removeListener(syncListener);
-        thread.interrupt();
-        try {
-            thread.join();
-        } catch (InterruptedException e) {
-            Thread.currentThread().interrupt();
-        }
-        Replicator started = replicator;
-        if (started != null) {
-            started.close();
-        }
-        try (formerHosts;
-                lock;
-                store) {
-            BudgetGroup opened = budgets;
-            if (opened != null) {
-                opened.close();
-            }
+        driver.close();
+        executor.shutdownNow();
+        fileUpdater.stop();
+        ready.completeExceptionally(new ProverUnavailableException("the node stopped"));
+        try (lock) {
+            cache.close();
         }
     }
 }

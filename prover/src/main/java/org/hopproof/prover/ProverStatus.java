@@ -1,5 +1,7 @@
 package org.hopproof.prover;
 
+import org.hopproof.prover.state.StateStatus;
+import org.hopproof.prover.state.StateView;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -9,39 +11,56 @@ import org.jspecify.annotations.Nullable;
  * @param operatorAction the cause and the remedy, if the state lasts until the operator acts
  */
 public record ProverStatus(State state, int epoch, @Nullable String operatorAction) {
+    static final ProverStatus STARTING = new ProverStatus(State.STARTING, 0, null);
+    static final ProverStatus REPLACED = new ProverStatus(
+            State.MOVED,
+            0,
+            "another process has started with this host's key; stop one of the two, and restart the other");
+    static final ProverStatus ROOT_MISMATCH = new ProverStatus(
+            State.FAILED,
+            0,
+            "the tree that this host builds from the network's record lacks the logged root; see its log file");
+
+    /** {@link StateStatus} describes those of the same name. */
     public enum State {
-        /** Waiting for the log, rebuilding trees, or binding and committing for the first time. */
-        STARTING(null),
-        READY(null),
-        NOT_ADMITTED(
-                "the directory does not list this network as a member; send its admission request to the federation operator"),
-        ACCESS_DENIED(
-                "the log refuses this host, so the network is not admitted yet, was revoked, or runs elsewhere with newer keys; send its admission request to the federation operator, or restore a newer backup"),
-        NO_POLICY("no policy is committed; run 'hopproof policy set'"),
-        CATCHING_UP(
-                "this host is behind the log and waits for a copy from another host of the network; if no host has one, restore a newer backup or see 'Every host is behind' in the failover guide"),
-        SECRETS_OUTDATED(
-                "the log records a change of credentials, tokens, blocks or limits that the store lacks, as after an old disk or backup; restore a newer backup, or run 'hopproof rotate all'"),
-        COMMITMENT_LOST(
-                "the store cannot open the root that the log holds, as after an old disk or backup; run 'hopproof policy set' with the current policy, or restore a newer backup"),
-        KEYS_LOST(
-                "the directory holds other keys than the store, as after a key rotation; restore a newer backup, or have the network revoked, run 'hopproof init' and have it admitted again"),
-        FAILED("the node has stopped following the log after an internal error; see its log file and restart it"),
-        MOVED(
-                "the network runs on another host, or on another copy of this one; to run it here, stop both and use 'hopproof move'");
+        /** Waiting for the log, building the tree, or binding and committing for the first time. */
+        STARTING,
+        READY,
+        NOT_ADMITTED,
+        ACCESS_DENIED,
+        NO_POLICY,
+        NO_RECORD,
+        CONFLICT,
+        UNREADABLE,
+        NEWER_FORMAT,
+        COMMITMENT_LOST,
+        KEYS_LOST,
+        FAILED,
 
-        private final @Nullable String operatorAction;
-
-        State(@Nullable String operatorAction) {
-            this.operatorAction = operatorAction;
-        }
+        /** The record does not list this host, or another process has its key. */
+        MOVED
     }
 
-    static ProverStatus of(State state, int epoch) {
-        return new ProverStatus(state, epoch, state.operatorAction);
+    /** Returns the status of a prover that has no tree to answer from. */
+    static ProverStatus createWithoutTree(StateView view) {
+        State state =
+                switch (view.status()) {
+                    case STARTING, READY -> State.STARTING;
+                    case NO_POLICY -> State.NO_POLICY;
+                    case NOT_ADMITTED -> State.NOT_ADMITTED;
+                    case ACCESS_DENIED -> State.ACCESS_DENIED;
+                    case NO_RECORD -> State.NO_RECORD;
+                    case REMOVED -> State.MOVED;
+                    case CONFLICT -> State.CONFLICT;
+                    case UNREADABLE -> State.UNREADABLE;
+                    case NEWER_FORMAT -> State.NEWER_FORMAT;
+                    case COMMITMENT_LOST -> State.COMMITMENT_LOST;
+                    case KEYS_LOST -> State.KEYS_LOST;
+                };
+        return state == State.STARTING ? STARTING : new ProverStatus(state, 0, view.describeStatus());
     }
 
     String describeCause() {
-        return operatorAction == null ? "the node is starting or waiting for the log; try again" : operatorAction;
+        return operatorAction == null ? StateStatus.STARTING.getDescription() : operatorAction;
     }
 }

@@ -23,7 +23,7 @@ final class Responder {
     private static final int CACHE_LINE_LENGTH = 64;
     private static final byte[] PROVIDER_FIELDS = new byte[PeerClaims.FIELDS_LENGTH];
 
-    /** How long a question about a pending tree waits for the log, before the querier is sent to another host. */
+    /** How long a question about an unknown epoch waits for the log and the tree, before the querier is sent to another host. */
     private static final long SYNC_TIMEOUT_MILLIS = 40;
 
     private static final class ThreadState {
@@ -51,7 +51,7 @@ final class Responder {
     private final LogMirror mirror;
     private final QuestionCounters questionCounters;
     private CompletableFuture<?> sync = CompletableFuture.completedFuture(null);
-    private CompletableFuture<?> syncOrTimeout = sync;
+    private volatile long nextSyncNanos = System.nanoTime();
 
     Responder(LogMirror mirror, QuestionCounters questionCounters) {
         this.questionCounters = questionCounters;
@@ -154,21 +154,20 @@ final class Responder {
     /** Returns the commitment whose stored entry may answer, or null if the question was refused or queued. */
     private @Nullable CommittedPolicy admitQuestion(
             ThreadState state, Prover prover, Question question, AnswerWriter writer, boolean canWaitForLog) {
-        CommittedPolicy committed = prover.findCommitted(question.proverEpoch);
+        CommittedPolicy committed = prover.findAnswering(question);
         if (committed == null || !committed.canAnswer(question.subject, question.subjectEpoch)) {
-            writer.writeRefusal(question.id, Refusal.UNAVAILABLE);
-            return null;
-        }
-        if (isVoidable(prover, committed, question)) {
-            if (canWaitForLog && !state.queue.isFull(question.querier)) {
+            CompletableFuture<?> synced = committed == null
+                            && canWaitForLog
+                            && prover.mayLackEpoch(question.proverEpoch)
+                            && !state.queue.isFull(question.querier)
+                    ? syncLog(prover, question.proverEpoch)
+                    : null;
+            if (synced == null) {
+                writer.writeRefusal(question.id, Refusal.UNAVAILABLE);
+            } else {
                 Question copy = question.copy();
                 state.queue.submitTask(
-                        writer.getEventLoop(),
-                        copy.querier,
-                        syncLog(),
-                        () -> retryQuestion(state, prover, copy, writer));
-            } else {
-                writer.writeRefusal(question.id, Refusal.UNAVAILABLE);
+                        writer.getEventLoop(), copy.querier, synced, () -> retryQuestion(state, prover, copy, writer));
             }
             return null;
         }
@@ -188,22 +187,23 @@ final class Responder {
         return null;
     }
 
-    /** Returns whether {@code question} may be about another tree, which another host has committed as this epoch. */
-    private boolean isVoidable(Prover prover, CommittedPolicy committed, Question question) {
-        if (committed.isLogged() || !prover.hasPartners() || committed.hasRootPrefix(question.rootPrefix)) {
-            return false;
-        }
-        LoggedNetwork logged = LoggedNetwork.find(mirror.getView().directory(), prover.getAsn());
-        return logged == null || !committed.hasRoot(logged.getRoot());
-    }
-
-    /** All questions share one sync at a time. */
-    private synchronized CompletableFuture<?> syncLog() {
+    /**
+     * All questions share one sync at a time. Returns null for one interval after a sync that did not bring the cited
+     * epoch, so that invented epochs at most double the host's syncs.
+     */
+    private synchronized @Nullable CompletableFuture<?> syncLog(Prover prover, int epoch) {
         if (sync.isDone()) {
-            sync = mirror.syncNow();
-            syncOrTimeout = sync.copy().orTimeout(SYNC_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS);
+            if (System.nanoTime() - nextSyncNanos < 0) {
+                return null;
+            }
+            sync = prover.syncNow().whenComplete((view, failure) -> {
+                if (prover.mayLackEpoch(epoch)) {
+                    int hostCount = mirror.getView().directory().getHostCount();
+                    nextSyncNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(LogMirror.getIntervalMillis(hostCount));
+                }
+            });
         }
-        return syncOrTimeout;
+        return sync.copy().completeOnTimeout(null, SYNC_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS);
     }
 
     private void retryQuestion(ThreadState state, Prover prover, Question question, AnswerWriter writer) {

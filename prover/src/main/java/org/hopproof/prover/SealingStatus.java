@@ -1,6 +1,7 @@
 package org.hopproof.prover;
 
-import org.hopproof.prover.store.CommitmentMetadata;
+import org.hopproof.prover.state.States;
+import org.hopproof.prover.state.proto.NetworkState;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,16 +13,15 @@ import org.jspecify.annotations.Nullable;
  */
 public record SealingStatus(
         boolean enabled, boolean sealed, @Nullable String suspendedBy, int storedRelayCount, int relayCount) {
+
     static SealingStatus read(Prover prover, int relayCount) {
-        CommittedPolicy current = prover.findCurrent();
-        CommitmentMetadata metadata = current == null ? CommitmentMetadata.NONE : current.getMetadata();
-        if (current != null && metadata.bundle().isSealed()) {
-            return new SealingStatus(true, true, null, current.getStoredRelayCount(), relayCount);
+        NetworkState record = prover.getView().cached();
+        if (record == null || prover.findCurrent() == null) {
+            return new SealingStatus(false, false, null, 0, relayCount);
         }
-        String cause = null;
-        if (metadata.isSealingEnabled()) {
-            cause = prover.getBudget().hasDisclosureLimit() ? "disclosure_limit" : "a host of version 0.2.0";
-        }
-        return new SealingStatus(metadata.isSealingEnabled(), false, cause, 0, relayCount);
+        boolean isEnabled = record.getIsSealingEnabled();
+        return States.isSealed(record)
+                ? new SealingStatus(true, true, null, prover.trees.countStoringRelays(), relayCount)
+                : new SealingStatus(isEnabled, false, isEnabled ? "disclosure_limit" : null, 0, relayCount);
     }
 }

@@ -118,6 +118,11 @@ public final class InMemoryLog implements LogClient {
         };
     }
 
+    @Override
+    public RegisterClient getRegisterClient(Fingerprint key) {
+        return connect(key);
+    }
+
     private TransactionOutcome executeTransaction(Fingerprint sender, Transaction transaction) {
         return transaction.hasValidSignatures(federation, sender)
                 ? ((LogRequest.WriteResult) executeRequest(new LogRequest.Write(sender, transaction))).outcome()

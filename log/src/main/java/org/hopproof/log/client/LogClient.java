@@ -10,6 +10,7 @@ import org.hopproof.log.directory.Directory;
 import org.hopproof.log.directory.Federation;
 import org.hopproof.log.directory.NetworkKeys;
 import org.hopproof.log.directory.Outcome;
+import org.hopproof.net.Fingerprint;
 
 /** Access to the log. Thread-safe. Futures may complete on an I/O thread, so their callbacks must not block. */
 public interface LogClient extends AutoCloseable {
@@ -34,6 +35,11 @@ public interface LogClient extends AutoCloseable {
      * MissingBlockException} only if every replica replies that it lacks that block.
      */
     CompletableFuture<List<Block>> readBlocks(long height);
+
+    /** Returns this client's access to the registers. {@code key} must be the fingerprint of its TLS key, if it has one. */
+    default RegisterClient getRegisterClient(Fingerprint key) {
+        throw new UnsupportedOperationException("this log client has no registers");
+    }
 
     /** Replaces the keys with which an unbound host asks for access. An ASN has several during a key rotation. */
     default void setHostedKeys(List<Map.Entry<Integer, NetworkKeys>> hostedKeys) {}

@@ -3,6 +3,7 @@ package org.hopproof.log.client;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -11,9 +12,13 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.hopproof.log.directory.Directory;
+import org.hopproof.log.register.RegisterQuery;
+import org.hopproof.log.register.RegisterRead;
+import org.hopproof.log.register.RegisterSync;
 import org.hopproof.net.Clock;
 import org.hopproof.net.TaskGuard;
 import org.hopproof.net.rpc.RpcException;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -27,19 +32,42 @@ public final class LogMirror implements AutoCloseable {
     private static final long MAX_INTERVAL_MILLIS = 5000;
     private static final long SYNCS_PER_SECOND = 2000;
 
+    /** Reads registers in the mirror's syncs. The mirror's thread calls it, and waits for it. */
+    public interface Subscriber {
+        /** Returns the queries of the next sync. A sync that fails has no further call, unless it is denied. */
+        List<RegisterQuery> beginSync();
+
+        /** Takes the response. The mirror shows {@code view} once this method has run {@code publishView}. */
+        void applySync(LogView view, Map<Integer, RegisterRead> changes, Runnable publishView);
+
+        /** Takes the log's refusal of this host. */
+        void handleDenial();
+    }
+
     private final LogClient client;
+    private final @Nullable RegisterClient registerClient;
+    private final @Nullable Subscriber subscriber;
     private final Clock clock;
     private final Thread thread;
     private final List<Consumer<LogView>> listeners = new CopyOnWriteArrayList<>();
     private final BlockingQueue<CompletableFuture<LogView>> requests = new LinkedBlockingQueue<>();
     private final CompletableFuture<LogView> firstSync = new CompletableFuture<>();
+    private final CompletableFuture<Void> forked = new CompletableFuture<>();
+
     private volatile LogView view;
     private volatile boolean isClosed;
     private volatile boolean isDenied;
     private String lastFailure = "";
 
-    private LogMirror(LogClient client, Clock clock) {
+    /** The syncs since the last successful one that have shown another history. */
+    private int forkCount;
+
+    /** Creates a mirror that syncs after {@link #start()}. {@code registerClient} and {@code subscriber} go together. */
+    public LogMirror(
+            LogClient client, @Nullable RegisterClient registerClient, @Nullable Subscriber subscriber, Clock clock) {
         this.client = client;
+        this.registerClient = registerClient;
+        this.subscriber = subscriber;
         this.clock = clock;
         view = LogView.createUnsynced(Directory.createEmpty(client.getFederation()));
         thread = TaskGuard.createThread("log-mirror", this::runSyncLoop);
@@ -47,9 +75,22 @@ public final class LogMirror implements AutoCloseable {
 
     /** Starts syncing. Closing the mirror leaves {@code client} open. */
     public static LogMirror start(LogClient client, Clock clock) {
-        LogMirror mirror = new LogMirror(client, clock);
-        mirror.thread.start();
+        LogMirror mirror = new LogMirror(client, null, null, clock);
+        mirror.start();
         return mirror;
+    }
+
+    public void start() {
+        thread.start();
+    }
+
+    /**
+     * Completes on the mirror's thread once the log has dropped blocks that this mirror has, as in a forced recovery. Its
+     * owner must then discard the mirror and all that it has derived from it. A client leaves a replica that shows another
+     * history, so this takes as many such responses in a row as there are replicas.
+     */
+    public CompletableFuture<Void> whenForked() {
+        return forked.copy();
     }
 
     /** Returns the pause between syncs, which keeps the whole federation near 2,000 syncs per second. */
@@ -128,13 +169,14 @@ public final class LogMirror implements AutoCloseable {
         Directory known = view.directory();
         long sendNanos = clock.getMonotonicNanos();
         long sendMillis = clock.getWallMillis();
-        Directory directory;
+        RegisterSync sync;
         try {
-            directory = client.sync(known).get();
+            sync = sendSync(known).get();
         } catch (ExecutionException e) {
             reportFailure(e.getCause() == null ? e : e.getCause(), batch);
             return;
         }
+        Directory directory = sync.directory();
         if (directory.getHeight() <= known.getHeight() && !directory.getHead().equals(known.getHead())) {
             reportFailure(new ForkException(known.getHead(), directory.getHead()), batch);
             return;
@@ -144,6 +186,23 @@ public final class LogMirror implements AutoCloseable {
             lastFailure = "";
         }
         LogView synced = new LogView(directory, sendNanos, sendMillis);
+        forkCount = 0;
+        if (subscriber == null) {
+            publishView(synced);
+        } else {
+            subscriber.applySync(synced, sync.changes(), () -> publishView(synced));
+        }
+        firstSync.complete(synced);
+        batch.forEach(request -> request.complete(synced));
+    }
+
+    private CompletableFuture<RegisterSync> sendSync(Directory known) {
+        return registerClient == null || subscriber == null
+                ? client.sync(known).thenApply(directory -> new RegisterSync(directory, Map.of()))
+                : registerClient.sync(known, subscriber.beginSync());
+    }
+
+    private void publishView(LogView synced) {
         view = synced;
         isDenied = false;
         for (Consumer<LogView> listener : listeners) {
@@ -153,13 +212,17 @@ public final class LogMirror implements AutoCloseable {
                 LOGGER.error("a log listener failed", e);
             }
         }
-        firstSync.complete(synced);
-        batch.forEach(request -> request.complete(synced));
     }
 
     private void reportFailure(Throwable failure, List<CompletableFuture<LogView>> batch) {
         if (RpcException.from(failure).getCode() == RpcException.Code.DENIED) {
             isDenied = true;
+            if (subscriber != null) {
+                subscriber.handleDenial();
+            }
+        } else if (failure instanceof ForkException
+                && ++forkCount >= client.getFederation().replicas().size()) {
+            forked.complete(null);
         }
         String message = String.valueOf(failure.getMessage());
         if (!message.equals(lastFailure)) {

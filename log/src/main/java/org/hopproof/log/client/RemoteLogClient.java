@@ -43,6 +43,7 @@ import org.hopproof.log.wire.SyncResponse;
 import org.hopproof.net.Binary;
 import org.hopproof.net.Clock;
 import org.hopproof.net.Environment;
+import org.hopproof.net.Fingerprint;
 import org.hopproof.net.HostRecord;
 import org.hopproof.net.Identity;
 import org.hopproof.net.Transport;
@@ -131,6 +132,11 @@ public final class RemoteLogClient implements LogClient, RegisterClient {
     /** Rewrites {@code file} whenever a sync shows another replica list, so that a restart finds the replicas. */
     public RemoteLogClient updateFederationFile(Path file) {
         knownReplicas.setFederationFile(file);
+        return this;
+    }
+
+    @Override
+    public RegisterClient getRegisterClient(Fingerprint key) {
         return this;
     }
 

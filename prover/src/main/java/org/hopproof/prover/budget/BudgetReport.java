@@ -9,8 +9,8 @@ import org.hopproof.net.Json;
 /**
  * A budget's state, for its operator only: the counts distinguish customers from other networks. ASNs are unsigned.
  *
- * @param spentGuessCount this host's charges that are not yet refilled, times the guesses that a charge stands for
- * @param effectiveGuessLimit this host's share of {@code guess_limit}, rounded to whole charges
+ * @param spentGuessCount the network's charges that are not yet refilled, times the guesses that a charge stands for
+ * @param effectiveGuessLimit {@code guess_limit} in whole charges, less the reserve for the other hosts
  * @param hasSettingsOverride whether {@code settings} were set at run time and replace the configured ones
  * @param refusedCount questions refused by this budget since the host started
  */
@@ -33,10 +33,7 @@ public record BudgetReport(
         NEAR_LIMIT,
         EXHAUSTED,
         TOKENS_ONLY,
-        /** The ledger was lost or rolled back; refusing until it is restored or the operator resets it. */
-        LEDGER_LOST,
-        /** The ledger cannot be written; refusing until it can. */
-        LEDGER_FAILED,
+        
         /** The log has not acknowledged a charge; refusing until it has. */
         CHECKPOINT_OVERDUE
     }

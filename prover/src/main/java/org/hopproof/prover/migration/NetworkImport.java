@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CopyOnWriteArraySet;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Stream;
 import org.hopproof.core.BadInputException;
 import org.hopproof.core.path.Asn;
@@ -65,6 +66,7 @@ public final class NetworkImport implements NetworkOrigin {
     private final BudgetSettings configuredLimits;
     private final Authority authority;
     private final byte[] presharedKey;
+    private final AtomicReference<@Nullable NetworkState> initialRecord = new AtomicReference<>();
     private final Set<String> warnings = new CopyOnWriteArraySet<>();
 
     NetworkImport(
@@ -129,7 +131,12 @@ public final class NetworkImport implements NetworkOrigin {
         return policy == null ? state : PolicyChanges.replacePolicy(state, policy, 0);
     }
 
-    /** Returns what the import has dropped or restricted so far. */
+    @Override
+    public NetworkState findInitialRecord() {
+        return initialRecord.updateAndGet(known -> known == null ? readStoredState() : known);
+    }
+
+    @Override
     public List<String> listWarnings() {
         return List.copyOf(warnings);
     }

@@ -8,7 +8,6 @@ import org.hopproof.prover.budget.BudgetSettings;
 import org.hopproof.prover.state.proto.Bucket;
 import org.hopproof.prover.state.proto.Charge;
 import org.hopproof.prover.state.proto.Ledger;
-import org.hopproof.prover.state.proto.NeighborLists;
 import org.hopproof.prover.state.proto.NetworkState;
 
 /**
@@ -65,11 +64,7 @@ public final class Ledgers {
     }
 
     private static boolean isFree(NetworkState state, int subject) {
-        NeighborLists lists = state.getPolicy().getLists();
-        return AsnLists.contains(state.getLedger().getFreeSubjectsList(), subject)
-                || AsnLists.contains(lists.getProvidersList(), subject)
-                || AsnLists.contains(lists.getPeersList(), subject)
-                || AsnLists.contains(lists.getCustomersList(), subject);
+        return AsnLists.contains(state.getLedger().getFreeSubjectsList(), subject) || States.isNeighbor(state, subject);
     }
 
     public static NetworkState addFreeSubjects(NetworkState state, List<Integer> subjects) {

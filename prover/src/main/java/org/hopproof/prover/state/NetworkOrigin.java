@@ -4,6 +4,7 @@ import java.util.List;
 import org.hopproof.core.BadInputException;
 import org.hopproof.log.directory.Directory;
 import org.hopproof.prover.state.proto.NetworkState;
+import org.jspecify.annotations.Nullable;
 
 /** What a writer knows of a network before it has read the network's record. */
 public interface NetworkOrigin {
@@ -14,6 +15,16 @@ public interface NetworkOrigin {
     /** Returns the first record, or raises {@link BadInputException} with the cause and the remedy. */
     default NetworkState createRecord(Directory directory) {
         throw new BadInputException("start a host that has the record in its cache");
+    }
+
+    /** Returns the secrets and the policy that apply until the host has a record, without any check; null if unknown. */
+    default @Nullable NetworkState findInitialRecord() {
+        return null;
+    }
+
+    /** Returns what {@link #createRecord} and {@link #enrollHost} have dropped or restricted so far. */
+    default List<String> listWarnings() {
+        return List.of();
     }
 
     /** Returns the keys under which a record may list this host until the host has entered its own. */
@@ -51,6 +62,11 @@ public interface NetworkOrigin {
         @Override
         public byte[] getPresharedKey() {
             return StateCipher.derivePresharedKey(firstRecord);
+        }
+
+        @Override
+        public NetworkState findInitialRecord() {
+            return firstRecord;
         }
 
         @Override

@@ -128,9 +128,10 @@ final class RecordTracker {
             knownHash = null;
             register = new Register(null, null, null, "");
         }
+        CheckedRecord previous = content;
         content = cached;
         detail = "";
-        status = computeStatus();
+        status = computeStatus(previous);
         isStatusCurrent = true;
         return true;
     }
@@ -160,7 +161,8 @@ final class RecordTracker {
         isStatusCurrent = false;
     }
 
-    private StateStatus computeStatus() {
+    @SuppressWarnings("ReferenceEquality") // A first record that has not changed is the same object.
+    private StateStatus computeStatus(@Nullable CheckedRecord previous) {
         Directory directory = getDirectory();
         int index = directory.findIndex(origin.asn());
         if (index < 0 || !directory.isMember(index)) {
@@ -175,7 +177,8 @@ final class RecordTracker {
         }
         if (content == null) {
             try {
-                content = new CheckedRecord(origin.createRecord(directory), epochs);
+                NetworkState first = origin.createRecord(directory);
+                content = previous != null && previous.state == first ? previous : new CheckedRecord(first, epochs);
             } catch (BadInputException e) {
                 detail = String.valueOf(e.getMessage());
                 return StateStatus.NO_RECORD;

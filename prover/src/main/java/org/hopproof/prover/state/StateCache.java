@@ -1,7 +1,5 @@
 package org.hopproof.prover.state;
 
-import static org.assertj.core.api.Assertions.entry;
-
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;

@@ -15,16 +15,19 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.hopproof.core.path.Asn;
-import org.hopproof.log.client.ForkException;
+import org.hopproof.log.client.LogClient;
 import org.hopproof.log.client.LogMirror;
 import org.hopproof.log.client.LogView;
 import org.hopproof.log.client.RegisterClient;
 import org.hopproof.log.directory.Directory;
-import org.hopproof.log.register.RegisterSync;
+import org.hopproof.log.register.RegisterQuery;
+import org.hopproof.log.register.RegisterRead;
 import org.hopproof.net.TaskGuard;
 import org.hopproof.net.rpc.RpcException;
 import org.hopproof.prover.state.proto.NetworkState;
@@ -36,9 +39,10 @@ import org.slf4j.LoggerFactory;
  * Runs the {@link StateSynchronizer} of each of a writer's networks against the log and the cache. Thread-safe; no method
  * but {@link #close} blocks.
  *
- * <p>One thread owns the synchronizers and the cache, and all other threads queue tasks for it. It has one sync in flight,
- * for all networks, and saves the records of one sync in one transaction. Writes are planned on an executor, so a large
- * tree delays no other network. A sync visits only the networks that have changed or have work, and all once a second.
+ * <p>One lock guards the synchronizers and the cache, and two threads take it. The thread of the driver's {@link LogMirror}
+ * runs the syncs, each for all networks, and saves the records of one in one transaction. The driver's own thread runs the
+ * writes, and the tasks that all other threads queue. Writes are planned on an executor, so a large tree delays no other
+ * network. A sync visits only the networks that have changed or have work, and all once a second.
  */
 public final class StateDriver implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(StateDriver.class);
@@ -54,17 +58,35 @@ public final class StateDriver implements AutoCloseable {
     /** Keeps a host of many networks from queueing more writes than the log takes before they time out. */
     private static final int MAX_CONCURRENT_WRITE_COUNT = 256;
 
-    /** The driver's thread calls it, so it must not block for long. */
+    /** It is called under the driver's lock, so it must not block for long. */
     public interface Listener {
-        /** Gets a network's view after each change and every second or sync, before the changes that it shows are acknowledged. */
+        /** Precedes the views of one sync. Returns whether every network needs one. */
+        default boolean beginViews(Directory directory) {
+            return false;
+        }
+
+        /**
+         * Gets a network's view after each change and every second or sync, before the changes that it shows are
+         * acknowledged. Several threads may call it at once, for different networks.
+         */
         void applyView(int asn, StateView view);
 
-        /** Completes once a relay has the bundle of the uncommitted {@code state}, and fails if none takes it in time. */
-        CompletableFuture<?> publishBundle(NetworkState state, Directory directory);
+        /** Follows the views of one sync, and precedes the mirror's. */
+        default void finishViews() {}
+
+        /**
+         * Completes once the uncommitted {@code state} may be sent. If {@code isRequired}, that needs a relay to have its
+         * bundle, and the future fails if none takes it in time.
+         */
+        default CompletableFuture<?> publishBundle(NetworkState state, boolean isRequired) {
+            return CompletableFuture.completedFuture(null);
+        }
     }
 
     private final LocalWriter writer;
     private final RegisterClient client;
+    private final LogMirror mirror;
+    private final Lock lock = new ReentrantLock(true);
     private final @Nullable StateCache cache;
     private final Listener listener;
     private final Executor planningExecutor;
@@ -76,15 +98,19 @@ public final class StateDriver implements AutoCloseable {
     private final Set<StateSynchronizer> active = new LinkedHashSet<>();
 
     private final Map<Integer, byte[]> unsaved = new HashMap<>();
-    private final List<CompletableFuture<LogView>> syncRequests = new ArrayList<>();
-    private List<CompletableFuture<LogView>> sentSyncRequests = List.of();
     private Directory directory;
-    private boolean isSyncing;
-    private long nextSyncNanos;
+    private boolean isSyncRequested;
+
+    /** Whether a sync has begun and has had no response. */
+    private boolean isSyncOpen;
+
     private long uptimeSavedNanos;
     private long visitNanos;
     private int writeCount;
-    private String syncFailure = "";
+
+    /** Why the driver only reads, or nothing. */
+    private volatile String stopCause = "";
+
     private volatile String cacheFailure = "";
 
     /** Written under the lock of {@link #tasks}, so that no task is queued after the last has run. */
@@ -98,13 +124,14 @@ public final class StateDriver implements AutoCloseable {
     public StateDriver(
             LocalWriter writer,
             List<NetworkOrigin> origins,
-            RegisterClient client,
+            LogClient client,
             @Nullable StateCache cache,
             Listener listener,
             Executor planningExecutor) {
         this.planningExecutor = planningExecutor;
         this.writer = writer;
-        this.client = client;
+        this.client = client.getRegisterClient(writer.key().getFingerprint());
+        mirror = new LogMirror(client, this.client, new SyncHandler(), writer.clock());
         this.cache = cache;
         this.listener = listener;
         Map<Integer, StateCache.Entry> entries = cache == null ? Map.of() : cache.takeEntries();
@@ -117,14 +144,19 @@ public final class StateDriver implements AutoCloseable {
                                 entries.get(origin.asn()),
                                 view -> listener.applyView(origin.asn(), view))));
         directory = Directory.createEmpty(writer.federation());
-        nextSyncNanos = writer.clock().getMonotonicNanos();
-        uptimeSavedNanos = nextSyncNanos;
-        visitNanos = nextSyncNanos;
+        uptimeSavedNanos = writer.clock().getMonotonicNanos();
+        visitNanos = uptimeSavedNanos;
     }
 
-    /** The listener first gets a view of each cached record, which is not current. */
+    /** The listener gets a view of each cached record, which is not current, before this returns. */
     public void start() {
+        publishViews(networks.values(), true);
         thread.start();
+        mirror.start();
+    }
+
+    public LogMirror getMirror() {
+        return mirror;
     }
 
     /** See {@link StateSynchronizer#submitChange}. The future completes on one of the driver's threads. */
@@ -145,10 +177,13 @@ public final class StateDriver implements AutoCloseable {
 
     /** Completes once the listener has all that a sync shows which is sent after this call: a linearizable read. */
     public CompletableFuture<LogView> syncNow() {
-        CompletableFuture<LogView> request = new CompletableFuture<>();
-        return queueTask(() -> syncRequests.add(request))
-                ? request
-                : CompletableFuture.failedFuture(new IOException("the node is stopping"));
+        return mirror.syncNow();
+    }
+
+    /** Fails all present and later changes with {@code cause}, and ends automatic writes. Syncs go on. */
+    public void stopWriting(String cause) {
+        stopCause = cause;
+        queueTask(() -> {});
     }
 
     /** Returns why the cache lacks a record that is in effect, or nothing. */
@@ -163,31 +198,48 @@ public final class StateDriver implements AutoCloseable {
     }
 
     private void runLoop() {
-        publishViews(networks.values());
         try {
-            while (!isClosed) {
-                beginWrites();
-                sendSyncIfDue();
-                long timeoutNanos = active.isEmpty() && !isSyncing
-                        ? nextSyncNanos - writer.clock().getMonotonicNanos()
-                        : TimeUnit.MILLISECONDS.toNanos(POLL_INTERVAL_MILLIS);
-                runTasks(tasks.poll(timeoutNanos, TimeUnit.NANOSECONDS));
+            for (boolean isActive = true; !isClosed; ) {
+                isActive = runTasks(isActive ? tasks.poll(POLL_INTERVAL_MILLIS, TimeUnit.MILLISECONDS) : tasks.take());
             }
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
         }
-        runTasks(tasks.poll());
-        networks.values().forEach(StateSynchronizer::abandonChanges);
-        Stream.concat(syncRequests.stream(), sentSyncRequests.stream())
-                .forEach(request -> request.completeExceptionally(new IOException("the node is stopping")));
-        saveRecords();
+        stopCause = "the node is stopping";
+        runTasks(null);
+        runLocked(this::saveRecords);
     }
 
-    private void runTasks(@Nullable Runnable first) {
-        List<Runnable> batch = new ArrayList<>();
-        Optional.ofNullable(first).ifPresent(batch::add);
-        tasks.drainTo(batch);
-        batch.forEach(Runnable::run);
+    /** Returns whether a network still has work. */
+    private boolean runTasks(@Nullable Runnable first) {
+        lock.lock();
+        try {
+            List<Runnable> batch = new ArrayList<>();
+            Optional.ofNullable(first).ifPresent(batch::add);
+            tasks.drainTo(batch);
+            batch.forEach(Runnable::run);
+            if (!stopCause.isEmpty()) {
+                List.copyOf(active).forEach(network -> network.abandonChanges(stopCause));
+                active.clear();
+            }
+            beginWrites();
+            if (!isSyncRequested && active.stream().anyMatch(StateSynchronizer::needsSync)) {
+                isSyncRequested = true;
+                mirror.syncNow();
+            }
+            return !active.isEmpty();
+        } finally {
+            lock.unlock();
+        }
+    }
+
+    private void runLocked(Runnable task) {
+        lock.lock();
+        try {
+            task.run();
+        } finally {
+            lock.unlock();
+        }
     }
 
     private void beginWrites() {
@@ -207,14 +259,11 @@ public final class StateDriver implements AutoCloseable {
     }
 
     private void sendWrite(StateSynchronizer network, @Nullable StateWrite write) {
-        if (write == null) {
+        if (write == null || isClosed) {
             writeCount--;
             return;
         }
-        CompletableFuture<?> published = write.awaitsBundle()
-                ? listener.publishBundle(write.getState(), directory)
-                : CompletableFuture.completedFuture(null);
-        published.whenComplete((unused, bundleFailure) -> {
+        listener.publishBundle(write.getState(), write.awaitsBundle()).whenComplete((unused, bundleFailure) -> {
             if (bundleFailure != null) {
                 finishWrite(() -> network.cancelWrite(write, describeFailure(bundleFailure)));
                 return;
@@ -238,71 +287,88 @@ public final class StateDriver implements AutoCloseable {
         return String.valueOf(RpcException.from(failure).getMessage());
     }
 
-    private void sendSyncIfDue() {
-        long sendNanos = writer.clock().getMonotonicNanos();
-        boolean isRequested = !syncRequests.isEmpty()
-                || (syncFailure.isEmpty() && active.stream().anyMatch(StateSynchronizer::needsSync));
-        if (isSyncing || (!isRequested && sendNanos - nextSyncNanos < 0)) {
-            return;
+    /** Runs on the mirror's thread. */
+    private final class SyncHandler implements LogMirror.Subscriber {
+        @Override
+        public List<RegisterQuery> beginSync() {
+            List<RegisterQuery> queries = new ArrayList<>(networks.size());
+            runLocked(() -> {
+                if (isSyncOpen) {
+                    visitNanos = writer.clock().getMonotonicNanos() - VISIT_INTERVAL_NANOS;
+                }
+                isSyncOpen = true;
+                isSyncRequested = false;
+                networks.values().forEach(network -> queries.add(network.beginSync()));
+            });
+            return queries;
         }
-        isSyncing = true;
-        sentSyncRequests = List.copyOf(syncRequests);
-        syncRequests.clear();
-        long sendMillis = writer.clock().getWallMillis();
-        client.sync(
-                        directory,
-                        networks.values().stream()
-                                .map(StateSynchronizer::beginSync)
-                                .toList())
-                .whenComplete((sync, failure) -> queueTask(() -> {
-                    isSyncing = false;
-                    nextSyncNanos = writer.clock().getMonotonicNanos()
-                            + TimeUnit.MILLISECONDS.toNanos(LogMirror.getIntervalMillis(directory.getHostCount()));
-                    if (failure == null) {
-                        applySync(sync, new LogView(sync.directory(), sendNanos, sendMillis));
-                    } else {
-                        handleSyncFailure(failure);
-                    }
-                }));
+
+        @Override
+        public void applySync(LogView view, Map<Integer, RegisterRead> changes, Runnable publishView) {
+            runLocked(() -> {
+                if (!isClosed) {
+                    isSyncOpen = false;
+                    Collection<StateSynchronizer> visited = handleSync(view, changes);
+                    publishView.run();
+                    deliverResults(visited);
+                }
+            });
+        }
+
+        @Override
+        public void handleDenial() {
+            runLocked(() -> {
+                networks.values().forEach(StateSynchronizer::handleAccessDenial);
+                publishViews(networks.values(), false);
+                deliverResults(networks.values());
+            });
+        }
     }
 
-    private void applySync(RegisterSync sync, LogView view) {
-        Collection<StateSynchronizer> visited = selectVisited(sync, view.syncSendMonotonicNanos());
-        directory = sync.directory();
-        syncFailure = "";
-        unsaved.putAll((sync.changes().size() > MAX_SERIAL_COUNT ? visited.parallelStream() : visited.stream())
-                .flatMap(network -> Stream.ofNullable(
-                                network.handleSync(view, sync.changes().get(network.getAsn())))
+    /** Returns the networks that it has visited. */
+    private Collection<StateSynchronizer> handleSync(LogView view, Map<Integer, RegisterRead> changes) {
+        boolean needsAll = listener.beginViews(view.directory());
+        Collection<StateSynchronizer> visited = needsAll ? networks.values() : selectVisited(view, changes.keySet());
+        boolean isParallel = changes.size() > MAX_SERIAL_COUNT || (needsAll && visited.size() > MAX_SERIAL_COUNT);
+        directory = view.directory();
+        unsaved.putAll((isParallel ? visited.parallelStream() : visited.stream())
+                .flatMap(network -> Stream.ofNullable(network.handleSync(view, changes.get(network.getAsn())))
                         .map(ciphertext -> Map.entry(network.getAsn(), ciphertext)))
                 .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue)));
         if (!unsaved.isEmpty() || view.syncSendMonotonicNanos() - uptimeSavedNanos >= UPTIME_SAVE_INTERVAL_NANOS) {
             saveRecords();
         }
-        publishViews(visited);
-        sentSyncRequests.forEach(request -> request.complete(view));
+        publishViews(visited, isParallel);
+        return visited;
     }
 
-    private Collection<StateSynchronizer> selectVisited(RegisterSync sync, long sendNanos) {
-        if (sendNanos - visitNanos >= 0 || !syncFailure.isEmpty()) {
-            visitNanos = sendNanos + VISIT_INTERVAL_NANOS;
+    private Collection<StateSynchronizer> selectVisited(LogView view, Set<Integer> changedAsns) {
+        if (view.syncSendMonotonicNanos() - visitNanos >= 0) {
+            visitNanos = view.syncSendMonotonicNanos() + VISIT_INTERVAL_NANOS;
             return networks.values();
         }
         Set<StateSynchronizer> visited = new LinkedHashSet<>(active);
-        Stream.concat(
-                        sync.changes().keySet().stream(),
-                        sync.directory().findChangedAsns(directory).intStream().boxed())
+        Stream.concat(changedAsns.stream(), view.directory().findChangedAsns(directory).intStream().boxed())
                 .map(networks::get)
                 .filter(Objects::nonNull)
                 .forEach(visited::add);
         return visited;
     }
 
-    private void publishViews(Collection<StateSynchronizer> visited) {
+    private void publishViews(Collection<StateSynchronizer> visited, boolean isParallel) {
+        (isParallel ? visited.parallelStream() : visited.stream()).forEach(StateSynchronizer::publishView);
+        listener.finishViews();
+    }
+
+    private void deliverResults(Collection<StateSynchronizer> visited) {
         for (StateSynchronizer network : visited) {
-            network.publishView();
+            network.deliverResults();
             if (network.hasWork()) {
                 active.add(network);
             }
+        }
+        if (!active.isEmpty()) {
+            queueTask(() -> {});
         }
     }
 
@@ -324,27 +390,10 @@ public final class StateDriver implements AutoCloseable {
         }
     }
 
-    private void handleSyncFailure(Throwable failure) {
-        String message = describeFailure(failure);
-        if (!message.equals(syncFailure)) {
-            LOGGER.warn("The sync of the records failed: {}", message);
-        }
-        syncFailure = message;
-        if (RpcException.from(failure).getCode() == RpcException.Code.DENIED) {
-            networks.values().forEach(StateSynchronizer::handleAccessDenial);
-            publishViews(networks.values());
-        } else if (Stream.iterate(failure, Objects::nonNull, Throwable::getCause)
-                .anyMatch(ForkException.class::isInstance)) {
-            // The log was rolled back. The write ids show what the records have lost.
-            directory = Directory.createEmpty(writer.federation());
-            nextSyncNanos = writer.clock().getMonotonicNanos();
-        }
-        sentSyncRequests.forEach(request -> request.completeExceptionally(failure));
-    }
-
-    /** Fails the changes that are not acknowledged, and waits for the driver's thread. */
+    /** Fails the changes that are not acknowledged, closes the mirror, and waits for the driver's thread. */
     @Override
     public void close() {
+        mirror.close();
         synchronized (tasks) {
             tasks.add(() -> {});
             isClosed = true;

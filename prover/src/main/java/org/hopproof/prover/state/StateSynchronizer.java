@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Its owner runs two sequences, which may interleave in any way:
  *
  * <pre>
- * beginSync, send the query, handleSync, save the ciphertext, publishView
+ * beginSync, send the query, handleSync, save the ciphertext, publishView, deliverResults
  * pollDraft, planWrite, finishDraft, publish the bundle, send the transaction, handleOutcome or handleFailure
  * </pre>
  *
@@ -173,9 +173,13 @@ public final class StateSynchronizer {
         hasDifference = false;
     }
 
-    /** Puts the last sync into effect, and acknowledges the changes that it showed. */
+    /** Puts the last sync into effect. */
     public void publishView() {
         listener.accept(tracker.createView(writeFailure));
+    }
+
+    /** Acknowledges the changes that the last sync showed. */
+    public void deliverResults() {
         queue.deliverResults();
     }
 
@@ -341,8 +345,8 @@ public final class StateSynchronizer {
     }
 
     /** Fails every queued change, for a host that stops. */
-    public void abandonChanges() {
-        queue.failRequests(request -> true, "the node is stopping");
+    public void abandonChanges(String cause) {
+        queue.failRequests(request -> true, cause);
         queue.deliverResults();
     }
 

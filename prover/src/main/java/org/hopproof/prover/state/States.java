@@ -84,6 +84,18 @@ public final class States {
         return toPolicy(state.getAsn(), state.getPolicy().getLists());
     }
 
+    public static boolean isNeighbor(NetworkState state, int asn) {
+        NeighborLists lists = state.getPolicy().getLists();
+        return AsnLists.contains(lists.getProvidersList(), asn)
+                || AsnLists.contains(lists.getPeersList(), asn)
+                || AsnLists.contains(lists.getCustomersList(), asn);
+    }
+
+    /** Returns whether the record's commitment has sealed answers. */
+    public static boolean isSealed(NetworkState state) {
+        return !state.getCommitment().getBundle().getTokenKey().isEmpty();
+    }
+
     static Policy toPolicy(int asn, NeighborLists lists) {
         return new Policy(
                 asn,

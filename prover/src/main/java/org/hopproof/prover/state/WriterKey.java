@@ -7,6 +7,7 @@ import org.bouncycastle.util.BigIntegers;
 import org.hopproof.log.directory.NetworkKeys;
 import org.hopproof.net.Fingerprint;
 import org.hopproof.net.Identity;
+import org.hopproof.prover.state.proto.NetworkState;
 import org.hopproof.prover.state.proto.Writer;
 
 /**
@@ -49,6 +50,12 @@ public final class WriterKey {
                 .setFingerprint(ByteString.copyFrom(fingerprint.toBytes()))
                 .setEncryptionKey(encryptionKey)
                 .build();
+    }
+
+    /** Returns whether {@code state} is encrypted for this key, and not only for an enrollment key of its host. */
+    public boolean isListed(NetworkState state) {
+        Writer listed = States.findWriter(state, fingerprint);
+        return listed != null && listed.getEncryptionKey().equals(encryptionKey);
     }
 
     ByteString getEncryptionKey() {

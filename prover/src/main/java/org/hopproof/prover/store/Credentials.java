@@ -19,7 +19,7 @@ public final class Credentials {
     }
 
     /** Returns the credential that opens only the metrics. It reveals nothing of the router's, and changes with it. */
-    static String deriveMetricsCredential(byte[] routerCredentialHash) {
+    public static String deriveMetricsCredential(byte[] routerCredentialHash) {
         byte[] derived = hash("hopproof metrics credential 1:" + HexFormat.of().formatHex(routerCredentialHash));
         return METRICS_PREFIX + HexFormat.of().formatHex(derived, 0, RANDOM_LENGTH);
     }

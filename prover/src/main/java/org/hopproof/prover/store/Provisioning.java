@@ -8,15 +8,24 @@ import org.hopproof.core.path.Asn;
 import org.hopproof.core.policy.Policy;
 import org.hopproof.log.directory.Admission;
 import org.hopproof.log.directory.NetworkKeys;
+import org.hopproof.net.DurableFiles;
+import org.hopproof.prover.state.AccessFile;
+import org.hopproof.prover.state.PolicyChanges;
+import org.hopproof.prover.state.States;
+import org.hopproof.prover.state.proto.NetworkState;
 import org.jspecify.annotations.Nullable;
 
-/** Creates the store of a host with many networks. */
+/** Creates the access file of a host with many networks. */
 public final class Provisioning {
-    /** One network's new secrets. The store keeps only hashes of the credentials. */
+    /** One network's new secrets. The record keeps only hashes of the credentials. */
     public record ProvisionedNetwork(
             int asn, NetworkKeys keys, Admission admission, String routerCredential, String operatorCredential) {
-        public StoredNetwork toStored(@Nullable Policy initialPolicy) {
-            return StoredNetwork.create(asn, keys, routerCredential, operatorCredential, initialPolicy);
+        /** Returns the network's first record, which seals. The host that creates it adds itself as a writer. */
+        public NetworkState createRecord(@Nullable Policy initialPolicy) {
+            NetworkState record = States.create(asn, keys, routerCredential, operatorCredential);
+            return initialPolicy == null
+                    ? record
+                    : PolicyChanges.replacePolicy(record, initialPolicy, System.currentTimeMillis());
         }
 
         /** Omits the credentials. */
@@ -32,22 +41,25 @@ public final class Provisioning {
      * Generates a network for each of {@code initialPolicies} in parallel, and returns them in that order. Once the
      * federation admits them, the host binds and commits them by itself. The networks do not seal.
      */
-    public static List<ProvisionedNetwork> provisionHost(Path dataDirectory, List<Policy> initialPolicies)
+    public static List<ProvisionedNetwork> provisionHost(Path keyDirectory, List<Policy> initialPolicies)
             throws IOException {
-        return provisionHost(dataDirectory, initialPolicies, false);
+        return provisionHost(keyDirectory, initialPolicies, false);
     }
 
     /** Like {@link #provisionHost(Path, List)}, with the networks' choice of sealing. */
     public static List<ProvisionedNetwork> provisionHost(
-            Path dataDirectory, List<Policy> initialPolicies, boolean isSealing) throws IOException {
+            Path keyDirectory, List<Policy> initialPolicies, boolean isSealing) throws IOException {
         List<ProvisionedNetwork> networks = initialPolicies.parallelStream()
                 .map(policy -> generateNetwork(policy.asn()))
                 .toList();
-        List<StoredNetwork> rows = IntStream.range(0, networks.size())
+        List<AccessFile.Network> entries = IntStream.range(0, networks.size())
                 .parallel()
-                .mapToObj(i -> networks.get(i).toStored(initialPolicies.get(i)).withInitialSealing(isSealing))
+                .mapToObj(index -> AccessFile.Network.ofNew(networks.get(index).createRecord(initialPolicies.get(index)).toBuilder()
+                        .setIsSealingEnabled(isSealing)
+                        .build()))
                 .toList();
-        NodeStore.create(dataDirectory, rows);
+        DurableFiles.createSecretDirectory(keyDirectory);
+        AccessFile.createForHost(entries).save(keyDirectory.resolve(AccessFile.FILE_NAME));
         return networks;
     }
 

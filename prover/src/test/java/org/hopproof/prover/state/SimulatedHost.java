@@ -199,6 +199,7 @@ final class SimulatedHost implements Clock {
                 }
                 if (synchronizer != null) {
                     synchronizer.publishView();
+                    synchronizer.deliverResults();
                     finishSync();
                 }
             });

@@ -102,8 +102,8 @@ class StateDriverTest {
         }
 
         @Override
-        public CompletableFuture<?> publishBundle(NetworkState state, Directory directory) {
-            return bundleResult;
+        public CompletableFuture<?> publishBundle(NetworkState state, boolean isRequired) {
+            return isRequired ? bundleResult : CompletableFuture.completedFuture(null);
         }
 
         Change.Receipt applyChange(Change change) {
@@ -244,6 +244,11 @@ class StateDriverTest {
             FileTrees.delete(configs.get(0).dataDirectory());
             bootstrapReplicas();
             admitNetworks();
+            if (lossCount > 0) {
+                host.driver.getMirror().whenForked().join();
+                host.close();
+                host.start(origins);
+            }
             waitUntil(() -> operator.sync().join().getEpoch(3) == 1);
             assertThat(host.readView().status()).isEqualTo(StateStatus.READY);
             assertThat(States.getPolicy(host.readView().cached()).getNeighbors())

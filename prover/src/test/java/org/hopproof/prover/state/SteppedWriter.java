@@ -60,6 +60,7 @@ public final class SteppedWriter implements Clock {
                 new LogView(sync.directory(), getMonotonicNanos(), getWallMillis()),
                 sync.changes().get(synchronizer.getAsn()));
         synchronizer.publishView();
+        synchronizer.deliverResults();
     }
 
     /** Returns the next write without sending it, or null. */

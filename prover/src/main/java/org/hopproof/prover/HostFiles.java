@@ -1,0 +1,84 @@
+package org.hopproof.prover;
+
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.hopproof.core.BadInputException;
+import org.hopproof.net.DurableFiles;
+import org.hopproof.net.Fingerprint;
+import org.hopproof.net.Identity;
+import org.hopproof.prover.budget.BudgetSettings;
+import org.hopproof.prover.migration.OldData;
+import org.hopproof.prover.state.AccessFile;
+import org.hopproof.prover.state.NetworkOrigin;
+
+/**
+ * Where a host keeps its files. The log has all else, so a host whose data directory is lost starts as before.
+ *
+ * <pre>
+ * keyDirectory     host.pem          the TLS key, from which the key that decrypts the records derives
+ *                  access.json       each network's pre-shared key, and its first record until the log has one
+ *                  admission.json    the public keys of a host's only network
+ * dataDirectory    records.db        the cached records
+ * </pre>
+ */
+public record HostFiles(Path keyDirectory, Path dataDirectory) {
+    public static final String IDENTITY_FILE_NAME = "host.pem";
+    
+    public static final String ADMISSION_FILE_NAME = "admission.json";
+
+    /** Returns the files of a host that keeps them all in {@code directory}. */
+    public static HostFiles of(Path directory) {
+        return new HostFiles(directory, directory);
+    }
+
+    public Path getIdentityFile() {
+        return keyDirectory.resolve(IDENTITY_FILE_NAME);
+    }
+
+    public Path getAccessFile() {
+        return keyDirectory.resolve(AccessFile.FILE_NAME);
+    }
+
+    public Path getAdmissionFile() {
+        return keyDirectory.resolve(ADMISSION_FILE_NAME);
+    }
+
+    /** Copies the key of version 0.4.0 or earlier from the data directory first. */
+    public Identity loadIdentity() throws IOException {
+        Path file = getIdentityFile();
+        Path earlierFile = dataDirectory.resolve(IDENTITY_FILE_NAME);
+        if (Files.exists(earlierFile) && !Files.exists(file)) {
+            DurableFiles.writeSecret(file, Identity.load(earlierFile).toPem().getBytes(StandardCharsets.US_ASCII));
+        }
+        if (!Files.exists(file)) {
+            throw new BadInputException(file + " does not exist; run 'hopproof restore' with a backup");
+        }
+        Identity identity = Identity.load(file);
+        if (OldData.exists(dataDirectory)
+                && Files.exists(earlierFile)
+                && !Identity.load(earlierFile).getFingerprint().equals(identity.getFingerprint())) {
+            throw new BadInputException(file + " and " + earlierFile
+                    + " are keys of different hosts; give each host a key_directory of its own");
+        }
+        return identity;
+    }
+
+    /** Returns the host's networks in ascending order of ASN: those of an earlier version's data, and of the access file. */
+    public List<NetworkOrigin> loadOrigins(Fingerprint host, BudgetSettings limits) throws IOException {
+        Map<Integer, NetworkOrigin> origins = new TreeMap<>(Integer::compareUnsigned);
+        if (Files.exists(getAccessFile())) {
+            AccessFile.load(getAccessFile()).listOrigins().forEach(origin -> origins.put(origin.asn(), origin));
+        }
+        OldData.listImports(dataDirectory, host, limits).forEach(origin -> origins.put(origin.asn(), origin));
+        if (origins.isEmpty()) {
+            throw new BadInputException(
+                    getAccessFile() + " does not exist; run 'hopproof init', or 'hopproof restore' with a backup");
+        }
+        return List.copyOf(origins.values());
+    }
+}
