@@ -8,6 +8,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import org.hopproof.daemon.NodeConfig;
 import org.hopproof.daemon.NodeDaemon;
+import org.hopproof.daemon.NodeSupervisor;
 import org.hopproof.daemon.warmup.WarmUp;
 import org.hopproof.net.Environment;
 import org.hopproof.net.TaskGuard;
@@ -36,8 +37,10 @@ public final class NodeCommand implements Callable<Integer> {
             return ExitCode.OK;
         }
         TaskGuard.enableHalt();
-        NodeDaemon daemon = NodeDaemon.start(NodeConfig.load(configFile), Environment.SYSTEM);
-        Thread shutdownHook = new Thread(() -> stopDaemon(daemon), "shutdown");
+        NodeConfig config = NodeConfig.load(configFile);
+        NodeSupervisor supervisor = NodeSupervisor.start(() -> NodeDaemon.start(config, Environment.SYSTEM));
+        NodeDaemon daemon = supervisor.getDaemon();
+        Thread shutdownHook = new Thread(() -> stopDaemon(supervisor), "shutdown");
         Runtime.getRuntime().addShutdownHook(shutdownHook);
         LOG.info("listening: {}", daemon.describeListeners());
         try {
@@ -46,7 +49,7 @@ public final class NodeCommand implements Callable<Integer> {
         } catch (CompletionException e) {
             if (!(e.getCause() instanceof CancellationException)) {
                 Runtime.getRuntime().removeShutdownHook(shutdownHook);
-                daemon.close();
+                supervisor.close();
                 throw e;
             }
         }
@@ -55,8 +58,8 @@ public final class NodeCommand implements Callable<Integer> {
     }
 
     /** A requested stop is a success, but the JVM would exit with 128 plus the signal's number. */
-    private static void stopDaemon(NodeDaemon daemon) {
-        daemon.drainAndClose();
+    private static void stopDaemon(NodeSupervisor supervisor) {
+        supervisor.drainAndClose();
         LOG.info("stopped");
         Runtime.getRuntime().halt(ExitCode.OK);
     }

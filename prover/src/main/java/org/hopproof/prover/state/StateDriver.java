@@ -263,8 +263,9 @@ public final class StateDriver implements AutoCloseable {
             writeCount--;
             return;
         }
-        listener.publishBundle(write.getState(), write.awaitsBundle()).whenComplete((unused, bundleFailure) -> {
-            if (bundleFailure != null) {
+        boolean isBundleRequired = write.awaitsBundle();
+        listener.publishBundle(write.getState(), isBundleRequired).whenComplete((unused, bundleFailure) -> {
+            if (bundleFailure != null && isBundleRequired) {
                 finishWrite(() -> network.cancelWrite(write, describeFailure(bundleFailure)));
                 return;
             }
