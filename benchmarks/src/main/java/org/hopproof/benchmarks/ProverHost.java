@@ -1,5 +1,6 @@
 package org.hopproof.benchmarks;
 
+import org.hopproof.prover.HostFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -11,11 +12,9 @@ import org.hopproof.core.policy.Policy;
 import org.hopproof.lab.topology.Topology;
 import org.hopproof.lab.topology.TopologyGenerator;
 import org.hopproof.log.client.InMemoryLog;
-import org.hopproof.log.client.LogMirror;
 import org.hopproof.log.directory.NetworkKeys;
 import org.hopproof.net.Clock;
 import org.hopproof.net.FileTrees;
-import org.hopproof.net.Fingerprint;
 import org.hopproof.net.Identity;
 import org.hopproof.prover.ProverGroup;
 import org.hopproof.prover.ProverStatus;
@@ -24,24 +23,22 @@ import org.hopproof.prover.budget.BudgetState;
 import org.hopproof.prover.store.Provisioning;
 import org.hopproof.prover.store.Provisioning.ProvisionedNetwork;
 
-/** The store of one host that runs all networks of a generated topology, admitted to an in-memory log. */
+/** The files of one host that runs all networks of a generated topology, admitted to an in-memory log. */
 final class ProverHost implements AutoCloseable {
     record Link(int prover, int subject, long token) {}
 
     private final Topology topology;
     private final Map<Integer, NetworkKeys> keysByAsn = new HashMap<>();
     private final Path dataDirectory = Files.createTempDirectory("hopproof-benchmark");
-    private final Fingerprint fingerprint = Identity.generate().getFingerprint();
-    private final LogMirror mirror;
+    private final Identity identity = Identity.generate();
+    private final InMemoryLog log = new InMemoryLog();
 
     ProverHost(int networkCount) throws IOException {
         topology = TopologyGenerator.generate(networkCount, 1);
         List<ProvisionedNetwork> networks = Provisioning.provisionHost(dataDirectory, topology.getMemberPolicies());
         networks.forEach(network -> keysByAsn.put(network.asn(), network.keys()));
-        InMemoryLog log = new InMemoryLog();
         log.listAsns(topology.getAsns());
         log.admit(networks.stream().map(ProvisionedNetwork::admission).toList());
-        mirror = LogMirror.start(log, Clock.SYSTEM);
     }
 
     /** Adds each neighbor of {@code policy} with its link token. */
@@ -57,7 +54,7 @@ final class ProverHost implements AutoCloseable {
 
     /** Returns when every network is committed. */
     ProverGroup startProvers() throws IOException {
-        ProverGroup group = ProverGroup.start(dataDirectory, fingerprint, BudgetSettings.DEFAULT, mirror, Clock.SYSTEM);
+        ProverGroup group = ProverGroup.start(HostFiles.of(dataDirectory), identity, BudgetSettings.DEFAULT, log, Clock.SYSTEM);
         group.whenReady().join();
         if (!group.countByState().equals(Map.of(ProverStatus.State.READY, topology.getMemberCount()))) {
             throw new IllegalStateException("not all provers are ready: " + group.countByState());
@@ -67,7 +64,6 @@ final class ProverHost implements AutoCloseable {
 
     @Override
     public void close() throws IOException {
-        mirror.close();
         FileTrees.delete(dataDirectory);
     }
 }

@@ -1,5 +1,6 @@
 package org.hopproof.cli;
 
+import org.hopproof.prover.HostFiles;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.BufferedReader;
@@ -50,9 +51,8 @@ class NodeCommandTest {
         config.http = HttpSettings.of(FREE_PORT);
         config.threads = 1;
         config.warmUpSeconds = 0;
-        Path dataDirectory = directory.resolve(config.dataDirectory);
-        Provisioning.provisionHost(dataDirectory, List.of(new Policy(64500, new int[0], new int[0], new int[0])));
-        Identity.generate().save(dataDirectory.resolve(NodeConfig.IDENTITY_FILE_NAME));
+        Provisioning.provisionHost(directory, List.of(new Policy(64500, new int[0], new int[0], new int[0])));
+        Identity.generate().save(HostFiles.of(directory).getIdentityFile());
         HostRecord replica = new HostRecord(
                 new Address("127.0.0.1", replicaPort), Identity.generate().getFingerprint());
         Federation.of(new InMemoryLog().getFederation().publicKey(), List.of(replica))

@@ -1,5 +1,7 @@
 package org.hopproof.lab.cluster;
 
+import org.hopproof.prover.ProverStatus;
+import org.hopproof.daemon.NodeSupervisor;
 import io.netty.channel.EventLoop;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -41,7 +43,7 @@ public final class LabProcess {
     private final FederationLayout layout;
     private final FaultInjector injector;
     private final ProcessId self = ProcessId.getCurrent();
-    private volatile @Nullable NodeDaemon daemon;
+    private volatile @Nullable NodeSupervisor supervisor;
     private volatile @Nullable LogReplica replica;
     private volatile @Nullable RelayDaemon relay;
     private volatile long relayStartNanos;
@@ -97,10 +99,10 @@ public final class LabProcess {
             ProcessDirectory directory = files.getProcessDirectory(name);
             ProcessKind kind = ProcessKind.ofName(name);
             if (kind == ProcessKind.HOST) {
-                directory.restoreLostKeys();
-                NodeDaemon started = NodeDaemon.start(NodeConfig.load(directory.getConfigFile(kind)), environment);
-                daemon = started;
-                started.whenReady().join();
+                NodeSupervisor started = NodeSupervisor.start(
+                        () -> NodeDaemon.start(NodeConfig.load(directory.getConfigFile(kind)), environment));
+                supervisor = started;
+                started.getDaemon().whenReady().join();
             } else if (kind == ProcessKind.RELAY) {
                 RelayDaemon started = RelayDaemon.start(RelayConfig.load(directory.getConfigFile(kind)), environment);
                 relayStartNanos = System.nanoTime();
@@ -122,7 +124,7 @@ public final class LabProcess {
 
     /** The lab itself only kills, but a SIGTERM must have the effect that it has on the release. */
     private void drainDaemon() {
-        Optional.ofNullable(daemon).ifPresent(NodeDaemon::drainAndClose);
+        Optional.ofNullable(supervisor).ifPresent(NodeSupervisor::drainAndClose);
         Optional.ofNullable(relay).ifPresent(RelayDaemon::drainLinks);
     }
 
@@ -155,7 +157,7 @@ public final class LabProcess {
 
     /** The first request to a running daemon starts the sampler, which a lab without benchmarks or faults never needs. */
     private ProcessFigures readFigures() throws IOException {
-        NodeDaemon node = daemon;
+        NodeDaemon node = findDaemon();
         RelayDaemon relayDaemon = relay;
         if (node != null) {
             Host host = node.getHost();
@@ -170,6 +172,11 @@ public final class LabProcess {
                         readLoopTimes(relayDaemon.getEventLoops(), index -> false));
     }
 
+    private @Nullable NodeDaemon findDaemon() {
+        NodeSupervisor started = supervisor;
+        return started == null ? null : started.getDaemon();
+    }
+
     private LoopTimes readLoopTimes(List<EventLoop> loops, IntPredicate isAwaitingAnswers) throws IOException {
         if (sampler == null) {
             sampler = new LoopSampler(loops, isAwaitingAnswers);
@@ -178,7 +185,7 @@ public final class LabProcess {
     }
 
     private Report createReport() {
-        NodeDaemon host = daemon;
+        NodeDaemon host = findDaemon();
         LogReplica log = replica;
         if (host != null) {
             if (committedCount < layout.memberCount()) {
@@ -190,7 +197,8 @@ public final class LabProcess {
             isHostReady = isHostReady
                     || (hasStarted
                             && committedCount >= layout.memberCount()
-                            && host.getHost().getProvers().isSettled());
+                            && host.getHost().getProvers().isSettled()
+                            && !host.getHost().getProvers().countByState().containsKey(ProverStatus.State.NO_RECORD));
             int connectedCount =
                     host.getHost().countConnectedHosts(layout.hosts().size());
             int relayCount = (int) host.getHost().getRelayStatuses().stream()

@@ -18,7 +18,6 @@ import org.hopproof.log.directory.NetworkKeys;
 import org.hopproof.log.directory.SigningKey;
 import org.hopproof.net.Clock;
 import org.hopproof.net.Environment;
-import org.hopproof.net.Fingerprint;
 import org.hopproof.net.Identity;
 import org.hopproof.net.Transport;
 import org.hopproof.transport.AnswerListener;
@@ -36,10 +35,10 @@ public final class MemberEndpoint implements AutoCloseable {
     private final LogMirror mirror;
     private final Transport transport = new Transport("member-endpoint", 1, Transport.Interceptor.NONE);
     private final HostTransport host;
-    private final Fingerprint fingerprint;
+    private final Identity identity;
 
     private MemberEndpoint(Lab lab, Identity identity, Map<Integer, NetworkKeys> keys) throws IOException {
-        fingerprint = identity.getFingerprint();
+        this.identity = identity;
         log = RemoteLogClient.createForHost(
                 Federation.load(lab.getFederationFile()), identity, keys, Environment.SYSTEM);
         mirror = LogMirror.start(log, Clock.SYSTEM);
@@ -112,8 +111,8 @@ public final class MemberEndpoint implements AutoCloseable {
                 .collect(Collectors.toMap(asn -> asn, asn -> lab.getHost(asn).deriveKeys(asn)));
     }
 
-    public Fingerprint getFingerprint() {
-        return fingerprint;
+    public Identity getIdentity() {
+        return identity;
     }
 
     public LogMirror getMirror() {

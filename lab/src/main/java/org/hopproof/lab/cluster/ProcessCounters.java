@@ -6,7 +6,6 @@ import java.util.EnumMap;
 import java.util.Map;
 import org.hopproof.node.Host;
 import org.hopproof.node.HostStatistics;
-import org.hopproof.prover.budget.BudgetGroup;
 import org.hopproof.prover.budget.BudgetReport;
 import org.hopproof.relay.RelayDaemon;
 import org.hopproof.relay.store.BundleStatistics;
@@ -17,17 +16,13 @@ public final class ProcessCounters {
 
     static Map<Counter, Long> readHost(Host host) {
         HostStatistics statistics = host.getStatistics();
-        BudgetGroup budgets = host.findBudgets();
+        Map<BudgetReport.Status, Integer> budgetCounts = host.getProvers().countBudgetsByStatus();
         Map<Counter, Long> counters = new EnumMap<>(Counter.class);
         counters.put(Counter.SENT_QUESTIONS, statistics.verifier().sentQuestions());
         counters.put(Counter.VERIFIED_ANSWERS, statistics.verifier().verifiedAnswers());
         counters.put(Counter.RECEIVED_QUESTIONS, statistics.receivedQuestions());
-        if (budgets != null) {
-            counters.put(Counter.EXHAUSTED_BUDGETS, (long)
-                    budgets.countByStatus().getOrDefault(BudgetReport.Status.EXHAUSTED, 0));
-            counters.put(Counter.BUDGETS_NEAR_LIMIT, (long)
-                    budgets.countByStatus().getOrDefault(BudgetReport.Status.NEAR_LIMIT, 0));
-        }
+        counters.put(Counter.EXHAUSTED_BUDGETS, (long) budgetCounts.getOrDefault(BudgetReport.Status.EXHAUSTED, 0));
+        counters.put(Counter.BUDGETS_NEAR_LIMIT, (long) budgetCounts.getOrDefault(BudgetReport.Status.NEAR_LIMIT, 0));
         counters.put(Counter.HOST_GC_MILLIS, readGcMillis());
         counters.put(Counter.HOST_COMPILATION_MILLIS, readCompilationMillis());
         return counters;

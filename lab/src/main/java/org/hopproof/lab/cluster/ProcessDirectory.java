@@ -1,20 +1,14 @@
 package org.hopproof.lab.cluster;
 
+import org.hopproof.prover.HostFiles;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.List;
-import java.util.stream.IntStream;
-import org.hopproof.daemon.NodeConfig;
 import org.hopproof.net.DurableFiles;
 import org.hopproof.net.Json;
-import org.hopproof.prover.replication.RejoinFile;
-import org.hopproof.prover.store.NodeStore;
-import org.hopproof.prover.store.StoredNetwork;
 
 /**
  * Everything that one process reads: configuration, keys and {@code data/}. All paths in it are relative, so it can be
- * copied to another machine. The keys outside {@code data/} stand for an operator's key backup.
+ * copied to another machine.
  */
 public record ProcessDirectory(Path path) {
     static final String DATA_NAME = "data";
@@ -34,7 +28,13 @@ public record ProcessDirectory(Path path) {
     }
 
     Path getIdentityFile() {
-        return path.resolve(IDENTITY_NAME);
+        return ProcessKind.ofName(String.valueOf(path.getFileName())) == ProcessKind.HOST
+                ? getHostFiles().getIdentityFile()
+                : path.resolve(IDENTITY_NAME);
+    }
+
+    public HostFiles getHostFiles() {
+        return new HostFiles(path, getDataDirectory());
     }
 
     public HostSpec readHostSpec() throws IOException {
@@ -47,27 +47,5 @@ public record ProcessDirectory(Path path) {
 
     private Path getHostSpecFile() {
         return path.resolve("host.json");
-    }
-
-    /** Creates a host's data directory. */
-    void installNetworks(List<StoredNetwork> networks) throws IOException {
-        NodeStore.create(getDataDirectory(), networks);
-        DurableFiles.writeSecret(
-                getDataDirectory().resolve(NodeConfig.IDENTITY_FILE_NAME), Files.readAllBytes(getIdentityFile()));
-    }
-
-    /**
-     * Puts a host's keys back after its data directory was emptied; policies and budget ledgers stay lost. A host with
-     * partners needs no help.
-     */
-    public void restoreLostKeys() throws IOException {
-        if (!Files.exists(getDataDirectory().resolve(NodeStore.FILE_NAME))
-                && !Files.exists(path.resolve(RejoinFile.FILE_NAME))) {
-            HostSpec host = readHostSpec();
-            installNetworks(IntStream.of(host.asns())
-                    .parallel()
-                    .mapToObj(asn -> host.createStoredNetwork(asn, null))
-                    .toList());
-        }
     }
 }

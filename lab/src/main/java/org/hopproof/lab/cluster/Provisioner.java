@@ -1,5 +1,13 @@
 package org.hopproof.lab.cluster;
 
+import org.hopproof.prover.state.proto.Writer;
+import org.hopproof.prover.state.proto.NetworkState;
+import org.hopproof.prover.state.WriterKey;
+import org.hopproof.prover.state.States;
+import org.hopproof.prover.state.PolicyChanges;
+import org.hopproof.prover.state.AccessFile;
+import java.util.stream.Collectors;
+import java.util.Objects;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -27,7 +35,6 @@ import org.hopproof.net.DurableFiles;
 import org.hopproof.net.Fingerprint;
 import org.hopproof.net.HostRecord;
 import org.hopproof.net.Identity;
-import org.hopproof.prover.store.StoredNetwork;
 import org.hopproof.relay.RelayConfig;
 import org.jspecify.annotations.Nullable;
 
@@ -49,11 +56,11 @@ public record Provisioner(
         Consumer<RelayConfig> relayConfigurer) {
     private static final int SECRET_LENGTH = 32;
 
-    /** A lost host's load is spread over this many others, each of which costs a connection and a heartbeat. */
+    /** A lost host's load is spread over this many others, each of which costs its routers a connection. */
     private static final int MAX_STANDBY_HOST_COUNT = 4;
 
     /** The addresses at which others reach a host. */
-    public record HostAddresses(Address peer, Address stream, Address http, Address replication) {}
+    public record HostAddresses(Address peer, Address stream, Address http) {}
 
     public static void checkCounts(Topology topology, int hostCount, int replicaCount, int standbyCount) {
         if (standbyCount < 0 || standbyCount >= Directory.SLOT_COUNT) {
@@ -89,17 +96,22 @@ public record Provisioner(
                 .map(unused -> Identity.generate())
                 .toList();
         List<HostSpec> hosts = createHostSpecs(hostAddresses, relayPlan.hostSites(), identities, asnsByHost);
-        Map<Fingerprint, List<StoredNetwork>> networks = createNetworks(hosts);
+        List<NodeConfig> configs = IntStream.range(0, hosts.size())
+                .mapToObj(index ->
+                        createHostConfig(hosts.get(index), relayPlan.relaysByHost().get(index)))
+                .toList();
+        Map<Fingerprint, List<AccessFile.Network>> networks = createNetworks(hosts, identities, configs);
         IntStream.range(0, hosts.size()).parallel().forEach(index -> {
             try {
                 HostSpec host = hosts.get(index);
-                provisionHost(
-                        federation,
-                        index,
-                        host,
-                        identities.get(index),
-                        relayPlan.relaysByHost().get(index),
-                        networks.getOrDefault(host.fingerprint(), List.of()));
+                ProcessDirectory target = createDirectory(ProcessKind.HOST, index);
+                configs.get(index).save(target.getConfigFile(ProcessKind.HOST));
+                federation.save(target.getFederationFile());
+                identities.get(index).save(target.getIdentityFile());
+                target.writeHostSpec(host);
+                DurableFiles.createSecretDirectory(target.getDataDirectory());
+                AccessFile.createForHost(networks.getOrDefault(host.fingerprint(), List.of()))
+                        .save(target.getHostFiles().getAccessFile());
             } catch (IOException e) {
                 throw new UncheckedIOException(e);
             }
@@ -183,7 +195,6 @@ public record Provisioner(
                         ProcessKind.HOST.formatName(index),
                         addresses.get(index).stream,
                         addresses.get(index).http,
-                        addresses.get(index).replication,
                         identities.get(index).getFingerprint()))
                 .toList();
 
@@ -195,7 +206,6 @@ public record Provisioner(
                             addresses.get(index).peer,
                             host.streamAddress(),
                             host.httpAddress(),
-                            host.replicationAddress(),
                             host.fingerprint(),
                             asnsByHost.get(index).toIntArray(),
                             Secrets.generateBytes(SECRET_LENGTH),
@@ -208,38 +218,54 @@ public record Provisioner(
                 .toList();
     }
 
-    /** Returns the networks of each host, those of which it is a standby included. */
-    private Map<Fingerprint, List<StoredNetwork>> createNetworks(List<HostSpec> hosts) {
-        Map<Fingerprint, List<StoredNetwork>> networks = new HashMap<>();
+    /** Returns the networks of each host. The first host creates a record, which lists the standbys from the start. */
+    private Map<Fingerprint, List<AccessFile.Network>> createNetworks(
+            List<HostSpec> hosts, List<Identity> identities, List<NodeConfig> configs) {
+        Map<Fingerprint, Writer> writers = IntStream.range(0, hosts.size())
+                .parallel()
+                .boxed()
+                .collect(Collectors.toMap(
+                        index -> hosts.get(index).fingerprint(),
+                        index -> new WriterKey(identities.get(index))
+                                .toWriter(Writer.Role.HOST).toBuilder()
+                                        .setConfiguredLimits(States.toLimits(configs.get(index).budget))
+                                        .build()));
+        Map<Fingerprint, List<AccessFile.Network>> networks = new HashMap<>();
         for (HostSpec host : hosts) {
-            List<StoredNetwork> ownNetworks = IntStream.of(host.asns())
+            Writer recoveryKey = new WriterKey(Identity.derive(host.secret())).toWriter(Writer.Role.RECOVERY);
+            List<AccessFile.Network> ownNetworks = IntStream.of(host.asns())
                     .parallel()
-                    .mapToObj(asn -> host.createStoredNetwork(asn, topology.getPolicy(topology.findIndex(asn))))
+                    .mapToObj(asn -> AccessFile.Network.ofNew(createRecord(host, asn, writers, recoveryKey)))
                     .toList();
-            for (StoredNetwork network : ownNetworks) {
-                host.listHosts(network.asn())
-                        .forEach(endpoint -> networks.computeIfAbsent(endpoint.fingerprint(), key -> new ArrayList<>())
-                                .add(network));
+            for (AccessFile.Network network : ownNetworks) {
+                for (HostSpec.Endpoint endpoint : host.listHosts((int) network.asn())) {
+                    networks.computeIfAbsent(endpoint.fingerprint(), key -> new ArrayList<>())
+                            .add(
+                                    endpoint.fingerprint().equals(host.fingerprint())
+                                            ? network
+                                            : new AccessFile.Network(network.asn(), network.presharedKey(), null));
+                }
             }
         }
         return networks;
     }
 
-    private void provisionHost(
-            Federation federation,
-            int index,
-            HostSpec host,
-            Identity identity,
-            List<Address> relays,
-            List<StoredNetwork> networks)
-            throws IOException {
+    private NetworkState createRecord(HostSpec host, int asn, Map<Fingerprint, Writer> writers, Writer recoveryKey) {
+        NetworkState.Builder record = host.createEmptyRecord(asn).toBuilder();
+        host.listHosts(asn).forEach(endpoint -> record.addWriters(writers.get(endpoint.fingerprint())));
+        return PolicyChanges.replacePolicy(
+                record.addWriters(recoveryKey).build(),
+                Objects.requireNonNull(topology.getPolicy(topology.findIndex(asn))),
+                System.currentTimeMillis());
+    }
+
+    private NodeConfig createHostConfig(HostSpec host, List<Address> relays) {
         NodeConfig config = new NodeConfig();
         config.dataDirectory = ProcessDirectory.DATA_NAME;
         config.federationFile = ProcessDirectory.FEDERATION_NAME;
         config.relays = relays;
         config.peerListen = toListenAddress(host.peerAddress());
         config.peerAddress = host.peerAddress();
-        config.replicationListen = standbyCount == 0 ? null : toListenAddress(host.replicationAddress());
         config.streamListen = toListenAddress(host.streamAddress());
         config.http = new HttpSettings(
                 toListenAddress(host.httpAddress()),
@@ -247,13 +273,7 @@ public record Provisioner(
                 null,
                 List.of(host.httpAddress().host()));
         hostConfigurer.accept(host, config);
-
-        ProcessDirectory target = createDirectory(ProcessKind.HOST, index);
-        config.save(target.getConfigFile(ProcessKind.HOST));
-        federation.save(target.getFederationFile());
-        identity.save(target.getIdentityFile());
-        target.writeHostSpec(host);
-        target.installNetworks(networks);
+        return config;
     }
 
     private ProcessDirectory createDirectory(ProcessKind kind, int index) throws IOException {

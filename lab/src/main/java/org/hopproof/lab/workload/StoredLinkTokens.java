@@ -1,7 +1,10 @@
 package org.hopproof.lab.workload;
 
-import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
-import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import org.hopproof.prover.state.proto.NetworkState;
+import org.hopproof.prover.state.States;
+import org.hopproof.lab.cluster.CachedRecords;
+import org.hopproof.core.path.Asn;
+import java.util.Optional;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.Map;
@@ -12,25 +15,26 @@ import org.hopproof.core.BadInputException;
 import org.hopproof.core.policy.Policy;
 import org.hopproof.lab.cluster.Lab;
 import org.hopproof.lab.cluster.LinkToken;
-import org.hopproof.prover.store.NodeStore;
-import org.hopproof.prover.store.StoredNetwork;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * The tokens that a lab's routers hold now: for each network, one for each neighbor in its latest policy, under its
- * current token key. They come from the hosts' stores, because routers keep their tokens while their node is down. Each
- * store is read once, when it is first needed. Thread-safe.
+ * current token key. They come from the hosts' caches, because routers keep their tokens while their node is down. Each
+ * cache is read once, when it is first needed. Thread-safe.
  */
 public final class StoredLinkTokens implements LinkTokenSource {
     private static final Logger LOG = LoggerFactory.getLogger(StoredLinkTokens.class);
 
     /** {@code neighborAsns} is sorted. */
-    private record NetworkTokens(int[] neighborAsns, LinkToken[] tokens) {}
+    private record NetworkTokens(int[] neighborAsns, LinkToken[] tokens) {
+        static final NetworkTokens NONE = new NetworkTokens(new int[0], new LinkToken[0]);
+    }
 
     private final Lab lab;
     private final Map<Integer, Set<Integer>> addedNeighbors;
-    private final Map<String, Int2ObjectMap<NetworkTokens>> networksByHost = new ConcurrentHashMap<>();
+    private final Map<String, Optional<CachedRecords>> recordsByHost = new ConcurrentHashMap<>();
+    private final Map<Integer, NetworkTokens> networks = new ConcurrentHashMap<>();
 
     public StoredLinkTokens(Lab lab) {
         this(lab, Map.of());
@@ -47,33 +51,36 @@ public final class StoredLinkTokens implements LinkTokenSource {
         if (!lab.isLocal(asn)) {
             return LinkToken.NONE;
         }
-        String hostName = lab.getHostName(asn);
         // computeIfAbsent may lock even when the key is present.
-        Int2ObjectMap<NetworkTokens> networks = networksByHost.get(hostName);
-        NetworkTokens network =
-                (networks != null ? networks : networksByHost.computeIfAbsent(hostName, this::readStore)).get(asn);
-        int index = network == null ? -1 : Arrays.binarySearch(network.neighborAsns, neighborAsn);
+        NetworkTokens known = networks.get(asn);
+        NetworkTokens network = known != null ? known : networks.computeIfAbsent(asn, this::readTokens);
+        int index = Arrays.binarySearch(network.neighborAsns, neighborAsn);
         return index < 0 ? LinkToken.NONE : network.tokens[index];
     }
 
-    private Int2ObjectMap<NetworkTokens> readStore(String hostName) {
-        Int2ObjectMap<NetworkTokens> networks = new Int2ObjectOpenHashMap<>();
-        try (NodeStore store = NodeStore.open(lab.getDataDirectory(hostName))) {
-            for (StoredNetwork network : store.loadNetworks()) {
-                Policy policy = network.findLatestPolicy();
-                if (policy != null) {
-                    networks.put(network.asn(), createTokens(network, policy));
-                }
-            }
+    private Optional<CachedRecords> readRecords(String hostName) {
+        try {
+            return Optional.of(new CachedRecords(lab, hostName));
         } catch (IOException | BadInputException e) {
             LOG.warn("the networks of {} attach no link tokens: {}", hostName, e.getMessage());
+            return Optional.empty();
         }
-        return networks;
     }
 
-    private NetworkTokens createTokens(StoredNetwork network, Policy policy) {
+    private NetworkTokens readTokens(int asn) {
+        Optional<CachedRecords> records = recordsByHost.computeIfAbsent(lab.getHostName(asn), this::readRecords);
+        try {
+            NetworkState network = records.isEmpty() ? null : records.get().findRecord(asn);
+            return network == null ? NetworkTokens.NONE : createTokens(network, States.getPolicy(network));
+        } catch (IOException e) {
+            LOG.warn("{} attaches no link tokens: {}", Asn.format(asn), e.getMessage());
+            return NetworkTokens.NONE;
+        }
+    }
+
+    private NetworkTokens createTokens(NetworkState network, Policy policy) {
         IntStream added =
-                addedNeighbors.getOrDefault(network.asn(), Set.of()).stream().mapToInt(asn -> asn);
+                addedNeighbors.getOrDefault(network.getAsn(), Set.of()).stream().mapToInt(asn -> asn);
         int[] neighborAsns = IntStream.concat(IntStream.of(policy.getNeighbors()), added)
                 .sorted()
                 .distinct()

@@ -1,5 +1,7 @@
 package org.hopproof.lab.deploy;
 
+import org.hopproof.prover.state.NetworkOrigin;
+import org.hopproof.prover.state.AccessFile;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -30,8 +32,6 @@ import org.hopproof.lab.topology.Topology;
 import org.hopproof.lab.topology.TopologyGenerator;
 import org.hopproof.net.Address;
 import org.hopproof.net.Json;
-import org.hopproof.prover.store.NodeStore;
-import org.hopproof.prover.store.StoredNetwork;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -206,12 +206,10 @@ class DeploymentTest {
         Lab second = labs.get(1);
         assertThat(second.getDirectory().toFile().list()).containsExactlyInAnyOrder("control", "host-1", "relay-1");
         Topology topology = TopologyGenerator.generate(NETWORK_COUNT, deployment.seed());
-        try (NodeStore store = NodeStore.open(directory.resolve("host-1/data"))) {
-            assertThat(store.loadNetworks())
-                    .extracting(StoredNetwork::asn)
-                    .hasSize(NETWORK_COUNT / 2)
-                    .allMatch(asn -> topology.getHostIndex(asn, 2) == 1);
-        }
+        assertThat(AccessFile.load(directory.resolve("host-1/access.json")).listOrigins())
+                .extracting(NetworkOrigin::asn)
+                .hasSize(NETWORK_COUNT / 2)
+                .allMatch(asn -> topology.getHostIndex(asn, 2) == 1);
     }
 
     @Test

@@ -1,5 +1,7 @@
 package org.hopproof.lab.simulation;
 
+import org.hopproof.transport.HostTransport;
+import org.hopproof.prover.HostFiles;
 import io.netty.channel.EventLoop;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -16,7 +18,6 @@ import org.hopproof.log.directory.Commands;
 import org.hopproof.log.directory.HostRoute;
 import org.hopproof.prover.ProverGroup;
 import org.hopproof.prover.budget.Budget;
-import org.hopproof.prover.budget.BudgetGroup;
 import org.hopproof.prover.budget.BudgetSettings;
 import org.hopproof.prover.store.Provisioning;
 import org.hopproof.relay.link.QueueBudget;
@@ -26,7 +27,7 @@ import org.hopproof.verifier.Verifier;
 import org.hopproof.verifier.VerifierGroup;
 
 /**
- * A host's real provers, store, endpoint and verifiers. The committer and the mirror have threads of their own, so virtual
+ * A host's real provers, cache, endpoint and verifiers. The tree builders and the mirror have threads of their own, so virtual
  * time stops while they work.
  */
 final class SimulatedHost extends SimulatedMachine {
@@ -63,10 +64,8 @@ final class SimulatedHost extends SimulatedMachine {
         Endpoint endpoint = new Endpoint(
                 getTransport(), eventLoops, identity, () -> getView().directory(), QueueBudget.createDefault());
         endpoint.startMonitor();
-        mirror = LogMirror.start(log, simulator);
-        resources.push(mirror);
-        provers =
-                ProverGroup.start(dataDirectory, identity.getFingerprint(), BudgetSettings.DEFAULT, mirror, simulator);
+        provers = ProverGroup.start(HostFiles.of(dataDirectory), identity, BudgetSettings.DEFAULT, log, simulator);
+        mirror = provers.getMirror();
         resources.push(provers);
         provers.startPublishing(new UnawaitedPublisher(endpoint.getBundlePublisher()));
         provers.whenReady().join();
@@ -77,7 +76,7 @@ final class SimulatedHost extends SimulatedMachine {
             }
         });
         verifiers = new VerifierGroup(eventLoops, endpoint, endpoint, this::getView, simulator);
-        BudgetGroup.Signer signer = provers.findSigner(log.getDirectory()).orElseThrow();
+        HostTransport.Signer signer = provers.findSigner(log.getDirectory()).orElseThrow();
         HostRoute route = new HostRoute(endpoint.getMessageKey(), relayIndexes);
         log.appendAll(List.of(Commands.setHostRoute(
                         log.getDirectory(), signer.asn(), signer.keys(), identity.getFingerprint(), route)))

@@ -1,5 +1,6 @@
 package org.hopproof.lab.workload;
 
+import org.hopproof.prover.state.AccessChanges;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -36,7 +37,6 @@ import org.hopproof.net.TestAddresses;
 import org.hopproof.net.Transport;
 import org.hopproof.node.Host;
 import org.hopproof.prover.budget.BudgetSettings;
-import org.hopproof.prover.store.StoredNetwork;
 import org.hopproof.verifier.Verifier;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -238,7 +238,7 @@ class LoadDriverTest {
         for (int asn : new int[] {1, 4}) {
             daemon.getHost()
                     .findNode(asn)
-                    .getBudget()
+                    .getProver().submitChange(AccessChanges.setLimits(new BudgetSettings(0, 1, null)))
                     .setSettings(new BudgetSettings(0, 1, null))
                     .join();
         }
@@ -246,8 +246,7 @@ class LoadDriverTest {
         Workload withTokens = new LinkTokenWorkload(
                 plain,
                 (asn, neighbor) -> LinkToken.derive(
-                        StoredNetwork.create(
-                                asn, federation.getNetworks().get(asn - 1).keys(), "router", "operator", null),
+                        federation.getNetworks().get(asn - 1).createRecord(null).toBuilder().setIsSealingEnabled(false).build(),
                         neighbor)[0]);
         try (LoadDriver driver = LoadDriver.connect(federation.getProfiles(), 1)) {
             assertThat(driver.run(plain, () -> ResultInspector.NONE).getCount(Verdict.VALID))

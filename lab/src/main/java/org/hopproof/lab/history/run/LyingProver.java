@@ -1,5 +1,8 @@
 package org.hopproof.lab.history.run;
 
+import org.hopproof.prover.state.proto.NetworkState;
+import org.hopproof.prover.state.States;
+import org.hopproof.lab.cluster.CachedRecords;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -14,9 +17,6 @@ import org.hopproof.lab.cluster.HostSpec;
 import org.hopproof.lab.cluster.Lab;
 import org.hopproof.lab.cluster.MemberEndpoint;
 import org.hopproof.log.directory.Directory;
-import org.hopproof.prover.store.NodeStore;
-import org.hopproof.prover.store.ProviderClaim;
-import org.hopproof.prover.store.StoredCommitment;
 import org.hopproof.transport.AnswerListener;
 import org.hopproof.transport.AnswerWriter;
 import org.hopproof.transport.Question;
@@ -41,7 +41,7 @@ final class LyingProver implements AutoCloseable {
     private final Supplier<Directory> directories;
     private final Set<Integer> silentAsns;
     private final SplittableRandom random;
-    private final Map<EpochKey, StoredCommitment> commitments = new HashMap<>();
+    private final Map<EpochKey, NetworkState> commitments = new HashMap<>();
     private final Map<EpochKey, CommitmentTree> trueTrees = new HashMap<>();
     private final Map<EpochKey, CommitmentTree> invertedTrees = new HashMap<>();
     private final MemberEndpoint endpoint;
@@ -53,17 +53,19 @@ final class LyingProver implements AutoCloseable {
         this.directories = directories;
         this.silentAsns = silentAsns;
         this.random = random;
-        try (NodeStore store = NodeStore.open(lab.getDataDirectory(host.name()))) {
-            store.loadNetworks().stream()
-                    .flatMap(network -> network.commitments().stream())
-                    .forEach(row -> commitments.put(new EpochKey(row.policy().asn(), row.epoch()), row));
+        CachedRecords records = new CachedRecords(lab, host.name());
+        for (int asn : lab.getTopology().getAsns()) {
+            NetworkState row = records.findRecord(asn);
+            if (row != null) {
+                commitments.put(new EpochKey(asn, row.getCommitment().getEpoch()), row);
+            }
         }
         endpoint = MemberEndpoint.replace(lab, host, this::answerFalsely);
     }
 
     private void answerFalsely(Question question, AnswerWriter writer) {
         EpochKey key = new EpochKey(question.prover, question.proverEpoch);
-        StoredCommitment row = commitments.get(key);
+        NetworkState row = commitments.get(key);
         if (row == null || silentAsns.contains(question.prover)) {
             writer.writeRefusal(question.id, Refusal.UNAVAILABLE);
             return;
@@ -72,14 +74,14 @@ final class LyingProver implements AutoCloseable {
         writer.writeAnswer(question.id, 0, new byte[AnswerListener.PEER_FIELDS_LENGTH], opening, 0, opening.length);
     }
 
-    private byte[] forgeOpening(EpochKey key, StoredCommitment row, int subjectIndex) {
+    private byte[] forgeOpening(EpochKey key, NetworkState row, int subjectIndex) {
         Directory directory = directories.get();
         CommitmentTree tree = trueTrees.computeIfAbsent(
                 key,
                 unused -> buildTree(
                         row,
                         findIndices(listProviderLeaves(row)),
-                        findIndices(row.policy().peers())));
+                        findIndices(States.getPolicy(row).peers())));
         int[] providers = tree.getLeaves().providerIndices();
         boolean isProvider = Arrays.binarySearch(providers, subjectIndex) >= 0;
         Lie lie = Lie.values()[random.nextInt(Lie.values().length)];
@@ -96,27 +98,27 @@ final class LyingProver implements AutoCloseable {
         return opening;
     }
 
-    private CommitmentTree buildInvertedTree(StoredCommitment row, int[] providers) {
-        int[] others = IntStream.range(0, row.leafCount())
+    private CommitmentTree buildInvertedTree(NetworkState row, int[] providers) {
+        int[] others = IntStream.range(0, row.getCommitment().getLeafCount())
                 .filter(index -> Arrays.binarySearch(providers, index) < 0)
                 .toArray();
         return buildTree(row, others, new int[0]);
     }
 
-    private static int[] listProviderLeaves(StoredCommitment row) {
-        IntStream ownLeaf = row.metadata().providerClaim() == ProviderClaim.ACTIVE
-                ? IntStream.of(row.policy().asn())
+    private static int[] listProviderLeaves(NetworkState row) {
+        IntStream ownLeaf = row.getCommitment().getHasProviderClaim()
+                ? IntStream.of(States.getPolicy(row).asn())
                 : IntStream.empty();
-        return IntStream.concat(IntStream.of(row.policy().providers()), ownLeaf).toArray();
+        return IntStream.concat(IntStream.of(States.getPolicy(row).providers()), ownLeaf).toArray();
     }
 
     private int[] findIndices(int[] asns) {
         return IntStream.of(asns).map(directories.get()::findIndex).sorted().toArray();
     }
 
-    private CommitmentTree buildTree(StoredCommitment row, int[] providerIndices, int[] peerIndices) {
+    private CommitmentTree buildTree(NetworkState row, int[] providerIndices, int[] peerIndices) {
         return CommitmentTree.build(
-                new Leaves(row.policy().asn(), row.epoch(), row.leafCount(), row.seed(), providerIndices, peerIndices),
+                new Leaves(States.getPolicy(row).asn(), row.getCommitment().getEpoch(), row.getCommitment().getLeafCount(), row.getCommitment().getSeed().toByteArray(), providerIndices, peerIndices),
                 directories.get()::getAsn);
     }
 

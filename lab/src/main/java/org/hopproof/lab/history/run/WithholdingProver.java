@@ -1,5 +1,6 @@
 package org.hopproof.lab.history.run;
 
+import org.hopproof.lab.cluster.ProcessDirectory;
 import java.io.IOException;
 import java.util.Objects;
 import java.util.function.UnaryOperator;
@@ -26,10 +27,10 @@ final class WithholdingProver implements AutoCloseable {
         endpoint = MemberEndpoint.replace(lab, host, (question, writer) -> {});
         try {
             provers = ProverGroup.start(
-                    lab.getDataDirectory(host.name()),
-                    endpoint.getFingerprint(),
+                    new ProcessDirectory(lab.getDirectory().resolve(host.name())).getHostFiles(),
+                    endpoint.getIdentity(),
                     BudgetSettings.DEFAULT,
-                    endpoint.getMirror(),
+                    endpoint.getMirror().getClient(),
                     Clock.SYSTEM);
         } catch (IOException | RuntimeException e) {
             endpoint.close();
