@@ -14,12 +14,12 @@ import org.hopproof.core.path.LinkTokens;
 import org.hopproof.core.path.Update;
 import org.hopproof.core.policy.Policy;
 import org.hopproof.log.client.InMemoryLog;
-import org.hopproof.log.client.LogMirror;
 import org.hopproof.net.Clock;
 import org.hopproof.net.Environment;
 import org.hopproof.net.Identity;
 import org.hopproof.net.Transport;
 import org.hopproof.net.WallClock;
+import org.hopproof.prover.HostFiles;
 import org.hopproof.prover.ProverGroup;
 import org.hopproof.prover.budget.BudgetSettings;
 import org.hopproof.prover.store.Provisioning;
@@ -49,7 +49,7 @@ final class TestFederation implements AutoCloseable {
                     .map(Provisioning.ProvisionedNetwork::admission)
                     .toList());
             settings.add(new HostSettings(
-                    dataDirectory, Identity.generate(), RelaySettings.LOOPBACK, 2, BudgetSettings.DEFAULT));
+                    HostFiles.of(dataDirectory), Identity.generate(), RelaySettings.LOOPBACK, 2, BudgetSettings.DEFAULT));
         }
         for (HostSettings hostSettings : settings) {
             hosts.add(Host.start(hostSettings, log, environment));
@@ -117,19 +117,11 @@ final class TestFederation implements AutoCloseable {
         stopHost(index);
         HostSettings host = settings.get(index);
         Transport transport = new Transport("replacement", 1, Transport.Interceptor.NONE);
-        LogMirror mirror = LogMirror.start(log, Clock.SYSTEM);
-
-        ProverGroup provers = ProverGroup.start(
-                host.dataDirectory(), host.identity().getFingerprint(), host.budget(), mirror, Clock.SYSTEM);
-        HostTransport server = new HostTransport(
-                transport,
-                host.identity(),
-                mirror,
-                host.relays(),
-                directory -> provers.findSigner(directory)
-                        .map(signer -> new HostTransport.Signer(signer.asn(), signer.keys())));
+        ProverGroup provers = ProverGroup.start(host.files(), host.identity(), host.budget(), log, Clock.SYSTEM);
+        HostTransport server =
+                new HostTransport(transport, host.identity(), provers.getMirror(), host.relays(), provers::findSigner);
         server.getEndpoint().setHandler(wrapper.apply(provers));
-        replacementResources.addAll(Arrays.asList(server, transport, provers, mirror));
+        replacementResources.addAll(Arrays.asList(server, transport, provers));
         provers.whenReady().get(60, TimeUnit.SECONDS);
         server.whenSettled().get(60, TimeUnit.SECONDS);
         syncHosts();

@@ -3,6 +3,8 @@ package org.hopproof.prover;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import org.hopproof.core.path.Asn;
 import org.hopproof.core.policy.Policy;
 import org.hopproof.log.client.LogView;
@@ -27,6 +29,9 @@ import org.jspecify.annotations.Nullable;
  * network's record. Thread-safe; never blocks.
  */
 public final class Prover {
+    /** How long an answer waits for the record of its charge. */
+    private static final Executor CHARGE_TIMEOUT = CompletableFuture.delayedExecutor(1, TimeUnit.SECONDS);
+
     private final ProverGroup group;
     private final int groupIndex;
     private final int asn;
@@ -46,7 +51,7 @@ public final class Prover {
         this.origin = origin;
         asn = origin.asn();
         view = new StateView(StateStatus.STARTING, unsynced, null, null, 0, "");
-        budget = new Budget(asn, group.getHost(), this::submitChange, group.getClock());
+        budget = new Budget(asn, group.getHost(), this::submitChange, CHARGE_TIMEOUT, group.getClock());
         trees = new NetworkTrees(this, group);
     }
 

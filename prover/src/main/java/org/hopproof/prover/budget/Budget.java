@@ -4,7 +4,6 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Function;
 import org.hopproof.core.commitment.PeerClaims.Release;
@@ -28,9 +27,6 @@ import org.jspecify.annotations.Nullable;
 public final class Budget {
     public static final Duration DEFAULT_OVERLAP = Duration.ofDays(7);
 
-    /** How long an answer waits for the record of its charge. */
-    private static final Executor CHARGE_TIMEOUT = CompletableFuture.delayedExecutor(1, TimeUnit.SECONDS);
-
     private static final BudgetState NO_STATE = BudgetState.fromRecord(NetworkState.getDefaultInstance());
 
     private final int asn;
@@ -45,11 +41,11 @@ public final class Budget {
     /** The wall time of the last {@link #applyRecord}, which is precise enough for the day of an answer token. */
     private volatile long coarseWallMillis;
 
-    /** @param writer submits a change of the network's record, and must not block */
-    public Budget(int asn, Fingerprint host, Function<Change, CompletableFuture<?>> writer, Clock clock) {
+    /** See {@link SharedLimiter} for {@code writer} and {@code timeoutExecutor}. */
+    public Budget(int asn, Fingerprint host, Function<Change, CompletableFuture<?>> writer, Executor timeoutExecutor, Clock clock) {
         this.asn = asn;
         this.clock = clock;
-        limiter = new SharedLimiter(host, writer, CHARGE_TIMEOUT);
+        limiter = new SharedLimiter(host, writer, timeoutExecutor);
     }
 
     /** Adopts a committed record, and the ledger's present time. One thread may call it at a time. */
@@ -211,5 +207,9 @@ public final class Budget {
 
     public BudgetReport.Status getStatus() {
         return limiter.getStatus();
+    }
+
+    SharedLimiter getLimiter() {
+        return limiter;
     }
 }

@@ -1,7 +1,5 @@
 package org.hopproof.prover.state;
 
-import static org.assertj.core.api.Assertions.entry;
-
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.UnaryOperator;

@@ -294,11 +294,10 @@ public final class StateSynchronizer {
             delayRetry(String.valueOf(failure.getMessage()));
         } else if (write == null) {
             draft.refusals.forEach((request, cause) -> refuseRequest(request, cause, syncNumber));
-        } else if (write.getState().getIsClaimSuspended()
-                && !draft.base.content().state.getIsClaimSuspended()
+        } else if (write.hasUnlistedNeighbor
                 && !draft.requests.stream()
                         .allMatch(request -> request.isCharge() || request.precedesSync(syncNumber))) {
-            // A suspension lasts, so it must not rest on a directory that lacks a listing from before the request.
+            // A missing leaf and a suspended claim last, so they must not rest on a directory that lacks a listing from before the request.
             awaitSync();
             return null;
         } else if (write != repeatableWrite) {

@@ -12,6 +12,9 @@ public final class StateWrite {
     /** Whether its changes need its epoch, which otherwise is only due. */
     final boolean isEpochRequested;
 
+    /** Whether it suspends the provider claim, or its epoch has no leaf for a neighbor that it adds. */
+    final boolean hasUnlistedNeighbor;
+
     private final Transaction transaction;
     private final NetworkState state;
     private boolean awaitsBundle;
@@ -22,7 +25,9 @@ public final class StateWrite {
             List<ChangeQueue.Request> requests,
             ChangeQueue.Attempt attempt,
             boolean awaitsBundle,
-            boolean isEpochRequested) {
+            boolean isEpochRequested,
+            boolean hasUnlistedNeighbor) {
+        this.hasUnlistedNeighbor = hasUnlistedNeighbor;
         this.transaction = transaction;
         this.state = state;
         this.requests = requests;

@@ -4,6 +4,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.IntStream;
 import org.hopproof.core.BadInputException;
 import org.hopproof.log.directory.Directory;
 import org.hopproof.log.directory.NetworkKeys;
@@ -140,7 +141,16 @@ public final class WriteDraft {
                 requests,
                 new ChangeQueue.Attempt(base.hash, WriteIds.getId(next, writerName), receipts, refusals),
                 awaitsBundle,
-                author.planner.epochs().isOutdated(state));
+                author.planner.epochs().isOutdated(state),
+                hasUnlistedNeighbor(base.content.state, next));
+    }
+
+    private boolean hasUnlistedNeighbor(NetworkState previous, NetworkState next) {
+        return (next.getIsClaimSuspended() && !previous.getIsClaimSuspended())
+                || (next.getCommitment().getEpoch() != previous.getCommitment().getEpoch()
+                        && IntStream.of(States.getPolicy(next).getNeighbors())
+                                .anyMatch(neighbor ->
+                                        base.directory.findIndex(neighbor) < 0 && !States.isNeighbor(previous, neighbor)));
     }
 
     private NetworkState resolveConflict(NetworkState cached) {

@@ -20,6 +20,9 @@ public final class SteppedWriter implements Clock {
     public StateView view;
     public Consumer<StateView> listener = view -> {};
 
+    /** A step of the wall clock alone. */
+    public long wallOffsetMillis;
+
     private final RegisterLog log;
     private long elapsedMillis;
 
@@ -47,7 +50,7 @@ public final class SteppedWriter implements Clock {
 
     @Override
     public long getWallMillis() {
-        return Simulation.START_WALL_MILLIS + elapsedMillis;
+        return Simulation.START_WALL_MILLIS + elapsedMillis + wallOffsetMillis;
     }
 
     public void advanceTime(long millis) {
