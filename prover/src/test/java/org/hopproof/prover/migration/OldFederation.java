@@ -68,10 +68,10 @@ final class OldFederation {
         return OldBackup.decode(BackupFile.load(
                         directory.resolve(fileName),
                         () -> Files.readString(directory.resolve(host + "/backup.passphrase"))
-                                .strip())
+                                .strip()))
                 .host()
                 .listImports(key.getFingerprint(), BudgetSettings.DEFAULT)
-                .get(0));
+                .get(0);
     }
 
     SteppedWriter startHost(String host) throws IOException {
