@@ -429,8 +429,8 @@ public final class ProverGroup implements QuestionHandler, Closeable {
     @Override
     public void close() throws IOException {
         driver.close();
-        executor.shutdownNow();
         fileUpdater.stop();
+        executor.shutdownNow();
         ready.completeExceptionally(new ProverUnavailableException("the node stopped"));
         try (lock) {
             cache.close();

@@ -52,6 +52,7 @@ class StandbyTest extends ProverTestBase {
     void startHosts() throws IOException {
         first = fixture.startHost(withProviders(1, 2));
         second = fixture.addStandby(first, 1);
+        first.syncLog();
     }
 
     @Test
@@ -201,6 +202,7 @@ class StandbyTest extends ProverTestBase {
     void readmissionWithRetiredKeysRepeatsTheRotation() {
         NetworkKeys keys = NetworkKeys.generate();
         first.applyChange(1, AccessChanges.rotateKeys(keys));
+        second.syncLog();
         fixture.revokeNetwork(1);
         first.waitForState(1, State.NOT_ADMITTED);
         fixture.admitNetworks(1);
