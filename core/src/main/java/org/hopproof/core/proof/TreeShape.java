@@ -19,6 +19,9 @@ public final class TreeShape {
     /** The result of {@link #findPosition} for a subject without a leaf. */
     public static final int NO_POSITION = 0;
 
+    /** A lookup's length shows its subject's tier, so the log accepts no shape with a smaller tier that is not empty. */
+    public static final int MIN_TIER_SIZE = 128;
+
     static final int LAST_TIER = TIER_COUNT - 1;
 
     private static final int[] FIRST_RANKS = {0, 128, 128 + 1024, MAX_RANKED_COUNT};
@@ -85,6 +88,20 @@ public final class TreeShape {
         return create(number, asns, indexByAsn);
     }
 
+    /**
+     * Returns how many of {@code candidateCount} ASNs a shape can rank among {@code listedCount}, so that each tier is
+     * empty or has at least {@link #MIN_TIER_SIZE} subjects. The unranked ASNs are the subjects of tier 3.
+     */
+    public static int limitRankedCount(int candidateCount, int listedCount) {
+        int count = Math.max(0, Math.min(MAX_RANKED_COUNT, Math.min(candidateCount, listedCount - MIN_TIER_SIZE)));
+        for (int firstRank : FIRST_RANKS) {
+            if (count >= firstRank && count < firstRank + MIN_TIER_SIZE) {
+                return firstRank;
+            }
+        }
+        return count;
+    }
+
     private static void checkRankedCount(int count) {
         if (count > MAX_RANKED_COUNT) {
             throw new BadInputException("the shape has " + count + " ASNs; the limit is " + MAX_RANKED_COUNT);
@@ -96,6 +113,10 @@ public final class TreeShape {
         ByteBuffer buffer = ByteBuffer.allocate(rankedAsns.length * Integer.BYTES);
         buffer.asIntBuffer().put(rankedAsns);
         return buffer.array();
+    }
+
+    public int getRankedCount() {
+        return rankedAsns.length;
     }
 
     public int getNumber() {

@@ -10,6 +10,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import org.hopproof.core.BadInputException;
+import org.hopproof.core.proof.TreeShape;
 import org.hopproof.log.directory.Block;
 import org.hopproof.log.directory.Command;
 import org.hopproof.log.directory.Directory;
@@ -28,8 +29,8 @@ import org.jspecify.annotations.Nullable;
 public final class LogHistory {
     private static final int SIGNATURES_PER_BATCH = 8192;
 
-    /** What a network committed in one epoch, and the height of that block. */
-    public record Commitment(int leafCount, byte[] root, long height) {}
+    /** What a network committed in one epoch, and the height of that block. A root of format 1 has no shape. */
+    public record Commitment(@Nullable TreeShape shape, int leafCount, byte[] root, long height) {}
 
     /** The log breaks a rule. */
     public static final class AuditException extends IOException {
@@ -94,7 +95,8 @@ public final class LogHistory {
             if (operation instanceof Operation.Commit commit) {
                 commitments.put(
                         packKey(commit.asn(), commit.epoch()),
-                        new Commitment(commit.leafCount(), commit.root(), height));
+                        new Commitment(
+                                editor.findShape(commit.shapeNumber()), commit.leafCount(), commit.root(), height));
             }
         });
         if (pendingSignatures.size() == previousCount) {

@@ -6,8 +6,10 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.hopproof.core.BadInputException;
 import org.hopproof.core.path.Asn;
+import org.hopproof.core.proof.TreeShape;
 import org.hopproof.log.directory.HostOperation.Binding;
 import org.hopproof.net.Address;
+import org.hopproof.net.Binary;
 import org.hopproof.net.Fingerprint;
 import org.hopproof.net.HostRecord;
 import org.jspecify.annotations.Nullable;
@@ -61,6 +63,18 @@ public final class Commands {
                 directory.getFederation(),
                 federationKey,
                 new Operation.Revoke(asn, directory.getNetwork(asn).revision()));
+    }
+
+    /**
+     * Sets the shape of new commitments to as many of {@code rankedAsns}, the likeliest provider first, as {@link
+     * TreeShape#limitRankedCount} allows. They must be listed in {@code directory}.
+     */
+    public static Command setShape(Directory directory, SigningKey federationKey, int[] rankedAsns) {
+        int rankedCount = TreeShape.limitRankedCount(rankedAsns.length, directory.getSize());
+        byte[] encodedAsns = Binary.encode(
+                output -> Arrays.stream(rankedAsns, 0, rankedCount).forEach(output::writeInt));
+        return Command.sign(
+                directory.getFederation(), federationKey, new SetShape(directory.shapes.revision, encodedAsns));
     }
 
     /** Publishes a new replica list, which the replicas then adopt and the hosts learn. */
@@ -229,9 +243,15 @@ public final class Commands {
      * {@code directory}, so the caller must be the committer in that directory.
      */
     public static Command commit(
-            Directory directory, int asn, NetworkKeys keys, int epoch, int leafCount, byte[] root) {
+            Directory directory, int asn, NetworkKeys keys, int epoch, int shapeNumber, int leafCount, byte[] root) {
         int fence = directory.getNetwork(asn).slots().fence();
-        return sign(directory, keys, new Operation.Commit(asn, fence, epoch, leafCount, root));
+        return sign(directory, keys, new Operation.Commit(asn, fence, epoch, shapeNumber, leafCount, root));
+    }
+
+    /** Commits a root of format 1. */
+    public static Command commit(
+            Directory directory, int asn, NetworkKeys keys, int epoch, int leafCount, byte[] root) {
+        return commit(directory, asn, keys, epoch, Operation.Commit.FORMAT_1, leafCount, root);
     }
 
     /**

@@ -3,6 +3,7 @@ package org.hopproof.log.directory;
 import java.util.Arrays;
 import org.hopproof.core.BadInputException;
 import org.hopproof.core.path.Asn;
+import org.hopproof.core.proof.TreeShape;
 import org.hopproof.net.Fingerprint;
 import org.jspecify.annotations.Nullable;
 
@@ -48,6 +49,14 @@ final class Conflicts {
         return size <= Directory.MAX_SIZE
                 ? null
                 : size + " listed ASNs would exceed the limit of " + Directory.MAX_SIZE;
+    }
+
+    static @Nullable String findTierConflict(TreeShape shape, int listedCount) {
+        int rankedCount = shape.getRankedCount();
+        return TreeShape.limitRankedCount(rankedCount, listedCount) == rankedCount
+                ? null
+                : "ranking " + rankedCount + " of " + listedCount + " ASNs leaves a tier with fewer than "
+                        + TreeShape.MIN_TIER_SIZE + " subjects";
     }
 
     /** Also keeps a member's operation from naming signer 0, which stands for the federation key. */

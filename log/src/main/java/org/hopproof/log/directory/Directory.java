@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
 import org.hopproof.core.BadInputException;
+import org.hopproof.core.proof.TreeShape;
 import org.hopproof.net.Address;
 import org.hopproof.net.Binary;
 import org.hopproof.net.Fingerprint;
@@ -28,8 +29,8 @@ public final class Directory {
     public static final int SLOT_COUNT = 3;
 
     static final int MAX_CHANGES_PER_ADMISSION = 1024;
-    private static final int FORMAT_VERSION = 3;
-    private static final int ROW_WIDTH = SLOT_COUNT + 1;
+    private static final int FORMAT_VERSION = 4;
+    private static final int ROW_WIDTH = SLOT_COUNT + 2;
 
     final Federation federation;
     final int replicaRevision;
@@ -38,6 +39,7 @@ public final class Directory {
     final AsnIndex indexByAsn;
     final HostTable hosts;
     final RelayTable relays;
+    final ShapeTable shapes;
     // Compared by identity; see sharesHosts.
     final Object hostsVersion;
     // Columns of networks, so that the verifier's lookups touch one cache line each.
@@ -45,7 +47,7 @@ public final class Directory {
     final int[] epochs;
     final byte[][] roots;
 
-    /** For each network, the host of each slot and then the leaf count. A question needs both, and both change rarely. */
+    /** For each network, the host of each slot, the leaf count and the shape number. A question needs all, and they change rarely. */
     final int[] proverRows;
 
     /** 0 for a non-member, and otherwise an odd hash of the security sequence number. */
@@ -60,6 +62,7 @@ public final class Directory {
         indexByAsn = editor.indexByAsn;
         hosts = editor.hosts;
         relays = editor.relays;
+        shapes = editor.shapes;
         hostsVersion = editor.hostsVersion;
         memberCount = editor.memberCount;
         networks = editor.buildNetworks();
@@ -72,7 +75,9 @@ public final class Directory {
         proverRows = editor.buildColumn(
                 base -> base.proverRows,
                 ROW_WIDTH,
-                (network, offset) -> offset < SLOT_COUNT ? network.slots().hostIndexes()[offset] : network.leafCount());
+                (network, offset) -> offset < SLOT_COUNT
+                        ? network.slots().hostIndexes()[offset]
+                        : offset == SLOT_COUNT ? network.leafCount() : network.shapeNumber());
     }
 
     private Directory(Federation federation) {
@@ -83,6 +88,7 @@ public final class Directory {
         indexByAsn = new AsnIndex();
         hosts = new HostTable();
         relays = new RelayTable();
+        shapes = ShapeTable.EMPTY;
         hostsVersion = new Object();
         asns = new int[0];
         epochs = asns;
@@ -188,6 +194,21 @@ public final class Directory {
 
     public int getLeafCount(int index) {
         return proverRows[ROW_WIDTH * index + SLOT_COUNT];
+    }
+
+    /** Returns the shape of the network's current root, or null if it has none or one of format 1. */
+    public @Nullable TreeShape findRootShape(int index) {
+        return shapes.findShape(proverRows[ROW_WIDTH * index + SLOT_COUNT + 1]);
+    }
+
+    /** Returns the shape for a new commitment. */
+    public TreeShape getCurrentShape() {
+        return shapes.getCurrentShape();
+    }
+
+    /** Returns a shape that a commit may cite, or null. Every current root's shape is among them. */
+    public @Nullable TreeShape findShape(int shapeNumber) {
+        return shapes.findShape(shapeNumber);
     }
 
     /** Returns the current root, which is empty when {@link #getEpoch} is 0. */
@@ -342,9 +363,10 @@ public final class Directory {
         hosts.writeTo(output);
         relays.writeTo(output);
         Binary.writeList(output, List.of(networks), NetworkRecord::writeTo);
+        shapes.writeTo(output);
     }
 
-    /** Reads a snapshot of version 1, 2 or 3. */
+    /** Reads a snapshot of version 1 to 4. */
     public static Directory readFrom(ByteBuf input) {
         return readSnapshot(input, new HostTable());
     }
@@ -363,7 +385,7 @@ public final class Directory {
         if (version > 2) {
             FeatureLevel.requireSupported(input.readInt());
         }
-        if (version != 1 && version != 2) {
+        if (version < 1 || version > FORMAT_VERSION) {
             Binary.requireVersion("directory snapshot", version, FORMAT_VERSION);
         }
         byte[] federationKey = Binary.readFixed(input, SigningKey.KEY_LENGTH);
@@ -379,6 +401,9 @@ public final class Directory {
         }
         for (int remaining = Binary.readCount(input); remaining > 0; remaining--) {
             editor.putNetwork(NetworkRecord.readFrom(input, version));
+        }
+        if (version >= 4) {
+            editor.shapes = ShapeTable.readFrom(input, editor::findIndex);
         }
         return new Directory(editor, head);
     }

@@ -2,6 +2,8 @@ package org.hopproof.log.directory;
 
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -10,6 +12,7 @@ import java.util.function.ToIntBiFunction;
 import java.util.function.ToIntFunction;
 import org.hopproof.core.BadInputException;
 import org.hopproof.core.path.Asn;
+import org.hopproof.core.proof.TreeShape;
 import org.hopproof.net.Fingerprint;
 import org.jspecify.annotations.Nullable;
 
@@ -35,6 +38,7 @@ public final class DirectoryEditor {
     AsnIndex indexByAsn;
     HostTable hosts;
     RelayTable relays;
+    ShapeTable shapes;
     Object hostsVersion;
     int memberCount;
 
@@ -47,6 +51,7 @@ public final class DirectoryEditor {
         hosts = base.hosts;
         relays = base.relays;
         frozenRelays = relays;
+        shapes = base.shapes;
         hostsVersion = base.hostsVersion;
         memberCount = base.memberCount;
     }
@@ -171,6 +176,11 @@ public final class DirectoryEditor {
         return getNetwork(asn).signingKey();
     }
 
+    /** See {@link Directory#findShape}. */
+    public @Nullable TreeShape findShape(int shapeNumber) {
+        return shapes.findShape(shapeNumber);
+    }
+
     public boolean isBound(int asn, Fingerprint host) {
         return findSlot(asn, host) >= 0;
     }
@@ -191,11 +201,21 @@ public final class DirectoryEditor {
     /** Returns the row of {@code asn}; an unlisted ASN reads as a listed non-member. */
     NetworkRecord getNetwork(int asn) {
         int index = findIndex(asn);
-        if (index < 0) {
-            return NetworkRecord.createListed(asn);
-        }
+        return index < 0 ? NetworkRecord.createListed(asn) : getRow(index);
+    }
+
+    private NetworkRecord getRow(int index) {
         NetworkRecord changed = changes.get(index);
         return changed != null ? changed : base.networks[index];
+    }
+
+    /** Returns the shape numbers of all rows. Takes linear time. */
+    IntSet listCitedShapes() {
+        IntSet numbers = new IntOpenHashSet();
+        for (int index = 0; index < getSize(); index++) {
+            numbers.add(getRow(index).shapeNumber());
+        }
+        return numbers;
     }
 
     /** Replaces a row, listing its ASN first if necessary. */

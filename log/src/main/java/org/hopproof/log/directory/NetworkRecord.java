@@ -11,6 +11,7 @@ import org.hopproof.net.Binary;
  *     of them names the revision that it follows, so none can be replayed
  * @param admissionRevision the revision that the latest admission created
  * @param lastEpoch the highest epoch ever committed; it survives a revocation
+ * @param shapeNumber negative unless the root has format 2
  * @param securitySequence an opaque number that only rises during one admission
  */
 record NetworkRecord(
@@ -21,14 +22,16 @@ record NetworkRecord(
         byte[] agreementKey,
         HostSlots slots,
         int lastEpoch,
+        int shapeNumber,
         int leafCount,
         byte[] root,
         long securitySequence) {
     static final int ROOT_LENGTH = 32;
+    private static final int NO_SHAPE = Operation.Commit.FORMAT_1;
     private static final byte[] EMPTY = {};
 
     static NetworkRecord createListed(int asn) {
-        return new NetworkRecord(asn, 0, 0, EMPTY, EMPTY, HostSlots.EMPTY, 0, 0, EMPTY, 0);
+        return new NetworkRecord(asn, 0, 0, EMPTY, EMPTY, HostSlots.EMPTY, 0, NO_SHAPE, 0, EMPTY, 0);
     }
 
     boolean isMember() {
@@ -48,6 +51,7 @@ record NetworkRecord(
                 keys.agreementKey(),
                 slots,
                 lastEpoch,
+                shapeNumber,
                 leafCount,
                 root,
                 securitySequence);
@@ -62,6 +66,7 @@ record NetworkRecord(
                 agreementKey,
                 newSlots,
                 lastEpoch,
+                shapeNumber,
                 leafCount,
                 root,
                 securitySequence);
@@ -71,7 +76,7 @@ record NetworkRecord(
         return withSlots(slots);
     }
 
-    NetworkRecord withCommitment(int epoch, int newLeafCount, byte[] newRoot) {
+    NetworkRecord withCommitment(int epoch, int newShapeNumber, int newLeafCount, byte[] newRoot) {
         return new NetworkRecord(
                 asn,
                 revision,
@@ -80,6 +85,7 @@ record NetworkRecord(
                 agreementKey,
                 slots,
                 epoch,
+                newShapeNumber,
                 newLeafCount,
                 newRoot,
                 securitySequence);
@@ -94,6 +100,7 @@ record NetworkRecord(
                 agreementKey,
                 slots,
                 lastEpoch,
+                shapeNumber,
                 leafCount,
                 root,
                 sequence);
@@ -101,7 +108,17 @@ record NetworkRecord(
 
     NetworkRecord withoutMembership() {
         return new NetworkRecord(
-                asn, revision + 1, admissionRevision, EMPTY, EMPTY, slots.withoutHosts(), lastEpoch, 0, EMPTY, 0);
+                asn,
+                revision + 1,
+                admissionRevision,
+                EMPTY,
+                EMPTY,
+                slots.withoutHosts(),
+                lastEpoch,
+                NO_SHAPE,
+                0,
+                EMPTY,
+                0);
     }
 
     void writeTo(ByteBuf output) {
@@ -111,7 +128,11 @@ record NetworkRecord(
         }
         output.writeBoolean(isMember()).writeBoolean(root.length > 0);
         slots.writeTo(output.writeInt(admissionRevision).writeBytes(signingKey).writeBytes(agreementKey));
-        output.writeInt(lastEpoch).writeInt(leafCount).writeBytes(root).writeLong(securitySequence);
+        output.writeInt(lastEpoch)
+                .writeInt(shapeNumber)
+                .writeInt(leafCount)
+                .writeBytes(root)
+                .writeLong(securitySequence);
     }
 
     static NetworkRecord readFrom(ByteBuf input, int version) {
@@ -130,6 +151,7 @@ record NetworkRecord(
                 Binary.readFixed(input, keyLength),
                 HostSlots.readFrom(input, version),
                 input.readInt(),
+                version < 4 ? NO_SHAPE : input.readInt(),
                 input.readInt(),
                 Binary.readFixed(input, rootLength),
                 version == 1 ? 0 : input.readLong());

@@ -5,6 +5,7 @@ import java.util.Arrays;
 import java.util.List;
 import org.hopproof.core.BadInputException;
 import org.hopproof.core.path.Asn;
+import org.hopproof.core.proof.TreeShape;
 import org.hopproof.log.directory.HostOperation.BindHosts;
 import org.hopproof.log.directory.HostOperation.BindUnfencedHost;
 import org.hopproof.log.directory.HostOperation.Binding;
@@ -25,6 +26,7 @@ import org.jspecify.annotations.Nullable;
 public sealed interface Operation
         permits HostOperation,
                 RelayOperation,
+                SetShape,
                 Operation.ListAsns,
                 Operation.Admit,
                 Operation.Revoke,
@@ -71,8 +73,10 @@ public sealed interface Operation
             case Revoke.TYPE -> new Revoke(input.readInt(), input.readInt());
             case SetReplicas.TYPE -> new SetReplicas(input.readInt(), Binary.readList(input, HostRecord::readFrom));
             case RotateKeys.TYPE -> new RotateKeys(KeyChange.readFrom(input));
-            case Commit.UNFENCED_TYPE -> Commit.readFrom(input, 0);
-            case Commit.TYPE -> Commit.readFrom(input, input.readInt());
+            case SetShape.TYPE -> new SetShape(input.readInt(), Binary.readBytes(input));
+            case Commit.UNFENCED_FORMAT_1_TYPE -> Commit.readFrom(input, 0, Commit.FORMAT_1);
+            case Commit.FORMAT_1_TYPE -> Commit.readFrom(input, input.readInt(), Commit.FORMAT_1);
+            case Commit.TYPE -> Commit.readFrom(input, input.readInt(), input.readInt());
             case RaiseSecuritySequence.TYPE ->
                 new RaiseSecuritySequence(input.readInt(), input.readInt(), input.readLong(), input.readLong());
             case BindUnfencedHost.TYPE ->
@@ -299,10 +303,14 @@ public sealed interface Operation
         }
     }
 
-    /** A commit that cites {@code fence} 0 has the shorter encoding of version 1. */
-    record Commit(int asn, int fence, int epoch, int leafCount, byte[] root) implements Operation {
-        static final int UNFENCED_TYPE = 7;
-        static final int TYPE = 17;
+    /** A root of format 1 keeps the encodings that releases up to 0.4.0 signed. */
+    record Commit(int asn, int fence, int epoch, int shapeNumber, int leafCount, byte[] root) implements Operation {
+        /** The {@code shapeNumber} of a root of format 1, which has no shape. */
+        public static final int FORMAT_1 = -1;
+
+        static final int UNFENCED_FORMAT_1_TYPE = 7;
+        static final int FORMAT_1_TYPE = 17;
+        static final int TYPE = 23;
 
         public Commit {
             Conflicts.requireNonZero(asn);
@@ -318,6 +326,7 @@ public sealed interface Operation
         public boolean isInEffect(DirectoryEditor state) {
             NetworkRecord network = state.getNetwork(asn);
             return network.getEpoch() == epoch
+                    && network.shapeNumber() == shapeNumber
                     && network.leafCount() == leafCount
                     && Arrays.equals(network.root(), root);
         }
@@ -332,31 +341,44 @@ public sealed interface Operation
             if (epoch != expected) {
                 return "the next epoch of " + Asn.format(asn) + " is " + expected + ", not " + epoch;
             }
-            return leafCount >= 1 && leafCount <= state.getSize()
-                    ? null
-                    : "leaf count " + leafCount + " is outside the range 1 to " + state.getSize();
+            if (leafCount < 1 || leafCount > state.getSize()) {
+                return "leaf count " + leafCount + " is outside the range 1 to " + state.getSize();
+            }
+            if (shapeNumber == FORMAT_1) {
+                return null;
+            }
+            TreeShape shape = state.findShape(shapeNumber);
+            if (shape == null) {
+                return "the log has no shape " + shapeNumber;
+            }
+            return shape.allowsLeafCount(leafCount)
+                    ? Conflicts.findTierConflict(shape, leafCount)
+                    : "leaf count " + leafCount + " does not cover the ASNs of shape " + shapeNumber;
         }
 
         @Override
         public void applyTo(DirectoryEditor state) {
-            state.putNetwork(state.getNetwork(asn).withCommitment(epoch, leafCount, root));
+            state.putNetwork(state.getNetwork(asn).withCommitment(epoch, shapeNumber, leafCount, root));
         }
 
         @Override
         public void writeTo(ByteBuf output) {
-            if (fence == 0) {
-                output.writeByte(UNFENCED_TYPE);
+            if (shapeNumber != FORMAT_1) {
+                output.writeByte(TYPE).writeInt(fence).writeInt(shapeNumber);
+            } else if (fence == 0) {
+                output.writeByte(UNFENCED_FORMAT_1_TYPE);
             } else {
-                output.writeByte(TYPE).writeInt(fence);
+                output.writeByte(FORMAT_1_TYPE).writeInt(fence);
             }
             output.writeInt(asn).writeInt(epoch).writeInt(leafCount).writeBytes(root);
         }
 
-        static Commit readFrom(ByteBuf input, int fence) {
+        static Commit readFrom(ByteBuf input, int fence, int shapeNumber) {
             return new Commit(
                     input.readInt(),
                     fence,
                     input.readInt(),
+                    shapeNumber,
                     input.readInt(),
                     Binary.readFixed(input, NetworkRecord.ROOT_LENGTH));
         }

@@ -30,6 +30,7 @@ public final class StateHasher {
             }
             hostTree.writeRoot(hostRows, output);
             directory.relays.writeTo(output);
+            directory.shapes.writeTo(output);
             networkTree.writeRoot(directory.networks, output);
         }));
     }

@@ -69,7 +69,7 @@ class LogHistoryTest {
 
         assertThat(history.findCommitment(ASN, 1))
                 .usingRecursiveComparison()
-                .isEqualTo(new LogHistory.Commitment(1, createRoot(1), 2));
+                .isEqualTo(new LogHistory.Commitment(null, 1, createRoot(1), 2));
         assertThat(history.findCommitment(ASN, 2).leafCount()).isEqualTo(2);
         assertThat(history.findCommitment(ASN, 3)).isNull();
         assertThat(history.getDirectory().getHead())

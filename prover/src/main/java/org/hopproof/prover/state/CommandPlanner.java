@@ -93,6 +93,7 @@ record CommandPlanner(EpochPlanner epochs, @Nullable Fingerprint localHost) {
                     asn,
                     keys,
                     commitment.getEpoch(),
+                    commitment.getShape(),
                     commitment.getLeafCount(),
                     commitment.getRoot().toByteArray()));
         }
