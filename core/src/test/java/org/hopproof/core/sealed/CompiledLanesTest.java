@@ -79,7 +79,6 @@ class CompiledLanesTest {
         assertThat(runMain(
                         "@../packaging/conf/compiler.jvm.options",
                         "@../packaging/conf/" + profile + ".jvm.options",
-                        VECTOR_MODULE,
                         "-XX:MaxVectorSize=" + Math.min(maxVectorSize, Integer.BYTES * VectorSupport.getLaneCount()),
                         "-Xbatch"))
                 .isEqualTo("true 0");
