@@ -9,17 +9,16 @@ import org.hopproof.prover.state.proto.NetworkState;
 public class TreeScheme implements CommitmentScheme {
     @Override
     public int getFormat() {
-        return 2;
+        return TreeSpecs.FORMAT;
     }
 
     @Override
     public int selectShape(Directory directory) {
-        return 0;
+        return directory.getCurrentShape().getNumber();
     }
 
     @Override
     public byte[] computeRoot(NetworkState state, Directory directory) {
-        return new CommittedPolicy(States.getPolicy(state), state.getCommitment(), new KeyDirectory(directory, 1), States.getKeys(state), null)
-                .getRoot();
+        return TreeSpecs.computeRoot(States.getPolicy(state), state.getCommitment(), directory);
     }
 }

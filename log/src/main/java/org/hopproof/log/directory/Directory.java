@@ -8,6 +8,8 @@ import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
 import org.hopproof.core.BadInputException;
+import org.hopproof.core.proof.LeafAddress;
+import org.hopproof.core.proof.TreeShape;
 import org.hopproof.net.Address;
 import org.hopproof.net.Binary;
 import org.hopproof.net.Fingerprint;
@@ -28,8 +30,8 @@ public final class Directory {
     public static final int SLOT_COUNT = 3;
 
     static final int MAX_CHANGES_PER_ADMISSION = 1024;
-    private static final int FORMAT_VERSION = 3;
-    private static final int ROW_WIDTH = SLOT_COUNT + 1;
+    private static final int FORMAT_VERSION = 4;
+    private static final int ROW_WIDTH = SLOT_COUNT + 2;
 
     final Federation federation;
     final int replicaRevision;
@@ -38,6 +40,7 @@ public final class Directory {
     final AsnIndex indexByAsn;
     final HostTable hosts;
     final RelayTable relays;
+    final ShapeTable shapes;
     // Compared by identity; see sharesHosts.
     final Object hostsVersion;
     // Columns of networks, so that the verifier's lookups touch one cache line each.
@@ -45,7 +48,7 @@ public final class Directory {
     final int[] epochs;
     final byte[][] roots;
 
-    /** For each network, the host of each slot and then the leaf count. A question needs both, and both change rarely. */
+    /** For each network, the host of each slot, the leaf count and the shape number. A question needs all, and they change rarely. */
     final int[] proverRows;
 
     /** 0 for a non-member, and otherwise an odd hash of the security sequence number. */
@@ -60,11 +63,12 @@ public final class Directory {
         indexByAsn = editor.indexByAsn;
         hosts = editor.hosts;
         relays = editor.relays;
+        shapes = editor.shapes;
         hostsVersion = editor.hostsVersion;
         memberCount = editor.memberCount;
         networks = editor.buildNetworks();
         asns = editor.buildColumn(base -> base.asns, NetworkRecord::asn);
-        epochs = editor.buildColumn(base -> base.epochs, NetworkRecord::getEpoch);
+        epochs = editor.buildColumn(base -> base.epochs, network -> network.shapeNumber() < 0 ? 0 : network.getEpoch());
         memberStates = editor.buildColumn(
                 base -> base.memberStates,
                 network -> network.isMember() ? Long.hashCode(network.securitySequence()) << 1 | 1 : 0);
@@ -72,7 +76,9 @@ public final class Directory {
         proverRows = editor.buildColumn(
                 base -> base.proverRows,
                 ROW_WIDTH,
-                (network, offset) -> offset < SLOT_COUNT ? network.slots().hostIndexes()[offset] : network.leafCount());
+                (network, offset) -> offset < SLOT_COUNT
+                        ? network.slots().hostIndexes()[offset]
+                        : offset == SLOT_COUNT ? network.leafCount() : network.shapeNumber());
     }
 
     private Directory(Federation federation) {
@@ -83,6 +89,7 @@ public final class Directory {
         indexByAsn = new AsnIndex();
         hosts = new HostTable();
         relays = new RelayTable();
+        shapes = ShapeTable.EMPTY;
         hostsVersion = new Object();
         asns = new int[0];
         epochs = asns;
@@ -176,7 +183,7 @@ public final class Directory {
         return networks[index].isMember();
     }
 
-    /** Returns the current epoch, or 0 for a network that has no commitment, is no member or is revoked. */
+    /** Returns the current epoch, or 0 for a network that has no commitment of format 2, is no member or is revoked. */
     public int getEpoch(int index) {
         return epochs[index];
     }
@@ -190,7 +197,36 @@ public final class Directory {
         return proverRows[ROW_WIDTH * index + SLOT_COUNT];
     }
 
-    /** Returns the current root, which is empty when {@link #getEpoch} is 0. */
+    /** Returns the shape of the network's current root, or null if it has none or one of format 1. */
+    public @Nullable TreeShape findRootShape(int index) {
+        return shapes.findShape(proverRows[ROW_WIDTH * index + SLOT_COUNT + 1]);
+    }
+
+    /** Sets {@code address} to the leaf of a subject in the current commitment of the network at {@code index}. It may have none. */
+    public LeafAddress locateLeaf(int index, int subjectIndex, LeafAddress address) {
+        TreeShape shape = findRootShape(index);
+        return shape == null || subjectIndex < 0 || subjectIndex >= asns.length
+                ? address.clearSubject()
+                : address.setTree(asns[index], epochs[index], shape, getLeafCount(index), roots[index], 0)
+                        .setSubject(asns[subjectIndex], subjectIndex);
+    }
+
+    /** Returns whether both directories have the same shapes. */
+    public boolean hasSameShapes(Directory other) {
+        return shapes.hasSameNumbers(other.shapes);
+    }
+
+    /** Returns the shape for a new commitment. */
+    public TreeShape getCurrentShape() {
+        return shapes.getCurrentShape();
+    }
+
+    /** Returns a shape that a commit may cite, or null. Every current root's shape is among them. */
+    public @Nullable TreeShape findShape(int shapeNumber) {
+        return shapes.findShape(shapeNumber);
+    }
+
+    /** Returns the current root, of either format, which is empty if there is none. */
     public byte[] getRoot(int index) {
         return roots[index];
     }
@@ -342,9 +378,10 @@ public final class Directory {
         hosts.writeTo(output);
         relays.writeTo(output);
         Binary.writeList(output, List.of(networks), NetworkRecord::writeTo);
+        shapes.writeTo(output);
     }
 
-    /** Reads a snapshot of version 1, 2 or 3. */
+    /** Reads a snapshot of version 1 to 4. */
     public static Directory readFrom(ByteBuf input) {
         return readSnapshot(input, new HostTable());
     }
@@ -363,7 +400,7 @@ public final class Directory {
         if (version > 2) {
             FeatureLevel.requireSupported(input.readInt());
         }
-        if (version != 1 && version != 2) {
+        if (version < 1 || version > FORMAT_VERSION) {
             Binary.requireVersion("directory snapshot", version, FORMAT_VERSION);
         }
         byte[] federationKey = Binary.readFixed(input, SigningKey.KEY_LENGTH);
@@ -379,6 +416,9 @@ public final class Directory {
         }
         for (int remaining = Binary.readCount(input); remaining > 0; remaining--) {
             editor.putNetwork(NetworkRecord.readFrom(input, version));
+        }
+        if (version >= 4) {
+            editor.shapes = ShapeTable.readFrom(input, editor::findIndex);
         }
         return new Directory(editor, head);
     }

@@ -1,8 +1,5 @@
 package org.hopproof.lab.history.run;
 
-import org.hopproof.prover.state.proto.NetworkState;
-import org.hopproof.prover.state.States;
-import org.hopproof.lab.cluster.CachedRecords;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -11,12 +8,15 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
-import org.hopproof.core.commitment.CommitmentTree;
-import org.hopproof.core.commitment.Leaves;
+import org.hopproof.core.proof.TieredTree;
+import org.hopproof.core.proof.TreeSpec;
+import org.hopproof.lab.cluster.CachedRecords;
 import org.hopproof.lab.cluster.HostSpec;
 import org.hopproof.lab.cluster.Lab;
 import org.hopproof.lab.cluster.MemberEndpoint;
 import org.hopproof.log.directory.Directory;
+import org.hopproof.prover.state.States;
+import org.hopproof.prover.state.proto.NetworkState;
 import org.hopproof.transport.AnswerListener;
 import org.hopproof.transport.AnswerWriter;
 import org.hopproof.transport.Question;
@@ -42,8 +42,8 @@ final class LyingProver implements AutoCloseable {
     private final Set<Integer> silentAsns;
     private final SplittableRandom random;
     private final Map<EpochKey, NetworkState> commitments = new HashMap<>();
-    private final Map<EpochKey, CommitmentTree> trueTrees = new HashMap<>();
-    private final Map<EpochKey, CommitmentTree> invertedTrees = new HashMap<>();
+    private final Map<EpochKey, TieredTree> trueTrees = new HashMap<>();
+    private final Map<EpochKey, TieredTree> invertedTrees = new HashMap<>();
     private final MemberEndpoint endpoint;
 
     /** {@code silentAsns} refuse every question: the budget check would count a lie of theirs as an answer. */
@@ -76,50 +76,53 @@ final class LyingProver implements AutoCloseable {
 
     private byte[] forgeOpening(EpochKey key, NetworkState row, int subjectIndex) {
         Directory directory = directories.get();
-        CommitmentTree tree = trueTrees.computeIfAbsent(
+        TieredTree tree = trueTrees.computeIfAbsent(
                 key,
                 unused -> buildTree(
                         row,
-                        findIndices(listProviderLeaves(row)),
+                        findIndices(States.getPolicy(row).providers()),
                         findIndices(States.getPolicy(row).peers())));
-        int[] providers = tree.getLeaves().providerIndices();
+        int[] providers = tree.getSpec().providerIndices();
         boolean isProvider = Arrays.binarySearch(providers, subjectIndex) >= 0;
         Lie lie = Lie.values()[random.nextInt(Lie.values().length)];
         if (lie == Lie.OTHER_SUBJECT && providers.length > 0) {
-            return tree.createOpening(isProvider ? directory.findIndex(key.asn) : providers[0], directory::getAsn);
+            return tree.createProof(isProvider ? directory.findIndex(key.asn) : providers[0], directory::getAsn);
         }
         if (lie == Lie.OTHER_TREE) {
             return invertedTrees
                     .computeIfAbsent(key, unused -> buildInvertedTree(row, providers))
-                    .createOpening(subjectIndex, directory::getAsn);
+                    .createProof(subjectIndex, directory::getAsn);
         }
-        byte[] opening = tree.createOpening(subjectIndex, directory::getAsn);
+        byte[] opening = tree.createProof(subjectIndex, directory::getAsn);
         opening[0] ^= 1;
         return opening;
     }
 
-    private CommitmentTree buildInvertedTree(NetworkState row, int[] providers) {
+    private TieredTree buildInvertedTree(NetworkState row, int[] providers) {
         int[] others = IntStream.range(0, row.getCommitment().getLeafCount())
                 .filter(index -> Arrays.binarySearch(providers, index) < 0)
                 .toArray();
         return buildTree(row, others, new int[0]);
     }
 
-    private static int[] listProviderLeaves(NetworkState row) {
-        IntStream ownLeaf = row.getCommitment().getHasProviderClaim()
-                ? IntStream.of(States.getPolicy(row).asn())
-                : IntStream.empty();
-        return IntStream.concat(IntStream.of(States.getPolicy(row).providers()), ownLeaf).toArray();
-    }
-
     private int[] findIndices(int[] asns) {
         return IntStream.of(asns).map(directories.get()::findIndex).sorted().toArray();
     }
 
-    private CommitmentTree buildTree(NetworkState row, int[] providerIndices, int[] peerIndices) {
-        return CommitmentTree.build(
-                new Leaves(States.getPolicy(row).asn(), row.getCommitment().getEpoch(), row.getCommitment().getLeafCount(), row.getCommitment().getSeed().toByteArray(), providerIndices, peerIndices),
-                directories.get()::getAsn);
+    private TieredTree buildTree(NetworkState row, int[] providerIndices, int[] peerIndices) {
+        Directory directory = directories.get();
+        int index = directory.findIndex(States.getPolicy(row).asn());
+        TreeSpec spec = new TreeSpec(
+                States.getPolicy(row).asn(),
+                index,
+                row.getCommitment().getEpoch(),
+                directory.getCurrentShape(),
+                row.getCommitment().getLeafCount(),
+                row.getCommitment().getSeed().toByteArray(),
+                IntStream.of(providerIndices).filter(provider -> provider != index).toArray(),
+                peerIndices,
+                row.getCommitment().getHasProviderClaim());
+        return TieredTree.build(spec, directory::getAsn, TieredTree.LARGE_SUBTREE_HEIGHT);
     }
 
     @Override
