@@ -239,7 +239,6 @@ class LoadDriverTest {
             daemon.getHost()
                     .findNode(asn)
                     .getProver().submitChange(AccessChanges.setLimits(new BudgetSettings(0, 1, null)))
-                    .setSettings(new BudgetSettings(0, 1, null))
                     .join();
         }
         Workload plain = new TestWorkload(2, Operation.VERIFY);
