@@ -396,8 +396,8 @@ public final class StateDriver implements AutoCloseable {
     public void close() {
         mirror.close();
         synchronized (tasks) {
-            tasks.add(() -> {});
             isClosed = true;
+            tasks.add(() -> {});
         }
         try {
             thread.join();
