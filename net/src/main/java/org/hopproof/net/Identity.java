@@ -93,7 +93,11 @@ public record Identity(PrivateKey privateKey, X509Certificate certificate) {
 
     /** Reads a PEM file with a PKCS #8 key followed by its certificate. */
     public static Identity load(Path file) throws IOException {
-        String text = new String(Files.readAllBytes(file), US_ASCII);
+        return parse(new String(Files.readAllBytes(file), US_ASCII), file.toString());
+    }
+
+    /** Like {@link #load}. An error starts with {@code source}. */
+    public static Identity parse(String text, String source) {
         try (PEMParser parser = new PEMParser(new StringReader(text))) {
             if (parser.readObject() instanceof PrivateKeyInfo key
                     && parser.readObject() instanceof X509CertificateHolder holder) {
@@ -101,9 +105,9 @@ public record Identity(PrivateKey privateKey, X509Certificate certificate) {
                         new JcaPEMKeyConverter().getPrivateKey(key),
                         new JcaX509CertificateConverter().getCertificate(holder));
             }
-            throw new BadInputException(file + " does not hold a PEM private key followed by a certificate");
+            throw new BadInputException(source + " does not hold a PEM private key followed by a certificate");
         } catch (GeneralSecurityException | IOException | DecoderException e) {
-            throw new BadInputException(file + " holds an unreadable key or certificate", e);
+            throw new BadInputException(source + " holds an unreadable key or certificate", e);
         }
     }
 

@@ -62,7 +62,7 @@ final class LogExportCommand implements Callable<Integer> {
         NodeConfig config = NodeConfig.load(credentials.nodeConfigFile);
         return RemoteLogClient.createForBoundHost(
                 Federation.load(config.resolvePath(config.federationFile)),
-                Identity.load(config.resolvePath(config.dataDirectory).resolve(NodeConfig.IDENTITY_FILE_NAME)),
+                config.resolveFiles().loadIdentity(),
                 Environment.SYSTEM);
     }
 }

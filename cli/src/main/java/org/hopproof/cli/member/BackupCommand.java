@@ -27,12 +27,9 @@ import picocli.CommandLine.Option;
 /** The {@code backup} command. */
 @Command(
         name = "backup",
-        description = "Saves a node's keys, policy and configuration to one encrypted file. The node may be running.")
+        description = "Saves a node's keys and configuration to one encrypted file. The node may be running.")
 public final class BackupCommand implements Callable<Integer> {
-    static final String CONFIG_ROLE = "config";
-    static final String REPLACED_KEY_ROLE = "replaced_host_key";
-
-    private record Report(String output, int networkCount, String passphraseFile, boolean isNewPassphrase) {}
+    private record Report(String output, int networkCount, String passphraseFile, boolean isNewPassphrase, boolean hasRecoveryKey) {}
 
     @Mixin
     private ConfigOption config;
@@ -47,6 +44,9 @@ public final class BackupCommand implements Callable<Integer> {
     private boolean isReplacing;
 
     @Mixin
+    private RecoveryKeyOption recoveryKey;
+
+    @Mixin
     private PassphraseOption passphrase;
 
     @Mixin
@@ -58,68 +58,108 @@ public final class BackupCommand implements Callable<Integer> {
             throw new BadInputException(
                     "--output " + outputFile + " already exists; name another file or give --replace");
         }
-        NodeFiles files = config.loadFiles();
-        Backup backup;
-        try (NodeStore store = files.openStore()) {
-            backup = readBackup(files, store);
-        }
+        Backup backup = readBackup(config.loadFiles());
         boolean isNewPassphrase = passphrase.createDefaultIfMissing(config.getFile());
-        backup.save(outputFile, passphrase.readPassphrase(config.getFile()));
+        backup.encode().save(outputFile, passphrase.readPassphrase(config.getFile()));
         Path passphraseFile = passphrase.getFile(config.getFile());
+        int networkCount = backup.access().networks().size();
+        boolean hasRecoveryKey = backup.recoveryKey() != null;
         report.printReport(
-                new Report(outputFile.toString(), backup.networks().size(), passphraseFile.toString(), isNewPassphrase),
-                "Saved " + backup.networks().size() + " network(s) to " + outputFile + ", encrypted."
+                new Report(
+                        outputFile.toString(), networkCount, passphraseFile.toString(), isNewPassphrase, hasRecoveryKey),
+                "Saved " + networkCount + " network(s) to " + outputFile + ", encrypted."
                         + (isNewPassphrase
                                 ? "\nDrew a NEW passphrase: none that you stored earlier opens this backup."
                                 : "")
                         + "\nKeep a copy of " + passphraseFile
                         + " off this machine and apart from the backup, which cannot be restored without it."
-                        + "\nRepeat the backup after each change of the policy, the budget, the secrets, the hosts or the"
-                        + " enforcement settings.");
+                        + (hasRecoveryKey
+                                ? "\nThe backup includes the recovery key."
+                                : "\nOnce this host is removed or moved, a restore also needs the recovery key."));
         return ExitCode.OK;
     }
 
-    private Backup readBackup(NodeFiles files, NodeStore store) throws IOException {
-        // Read before the networks, because a running node deletes a request after it has saved its effect.
-        List<SecretsRequest.Queued> requests = store.loadRequests();
-        Set<Integer> movingAsns = store.loadMoveRequests();
-        boolean isWholeHost = asnText == null;
-        List<StoredNetwork> networks =
-                isWholeHost ? store.loadNetworks() : List.of(NodeFiles.selectNetwork(store, asnText));
-        Set<Integer> asns = networks.stream().map(StoredNetwork::asn).collect(Collectors.toSet());
-        Map<String, Path> settingFiles = new HashMap<>(files.mapSettingFiles());
-        settingFiles.put(CONFIG_ROLE, config.getFile());
-        settingFiles.put(REPLACED_KEY_ROLE, files.getReplacedKeyFile());
-        return new Backup(
-                isWholeHost ? Files.readAllBytes(files.getHostKeyFile()) : null,
-                networks,
-                isWholeHost ? readExisting(settingFiles) : Map.of(),
-                isWholeHost
-                        ? readExisting(listLedgerFiles(files.getLedgerDirectory()))
-                        : LedgerImport.extractFiles(files.getLedgerDirectory(), files.loadFingerprint(), asns),
-                new SharedSettings(files.getDataDirectory(), Clock.SYSTEM).encodeBackup(asns),
-                requests.stream().filter(queued -> asns.contains(queued.asn())).toList(),
-                isWholeHost ? movingAsns : Set.of(),
-                files.config().budget);
-    }
-
-    private static Map<String, Path> listLedgerFiles(Path directory) throws IOException {
-        if (!Files.isDirectory(directory)) {
-            return Map.of();
+    private Backup readBackup(NodeFiles files) throws IOException {
+        List<NetworkOrigin> origins = files.selectNetworks(asnText);
+        Map<Integer, byte[]> ciphertexts = StateCache.readCiphertexts(files.getDataDirectory());
+        Map<Integer, NetworkState> records = files.decryptRecords(files.loadIdentity(), origins, ciphertexts);
+        AccessFile access = AccessFile.createForHost(origins.stream()
+                .map(origin -> createEntry(origin, records.containsKey(origin.asn())))
+                .toList());
+        AccessFile key = selectRecoveryKey(files, origins, records);
+        if (asnText != null) {
+            return new Backup(
+                    null,
+                    access,
+                    key == null ? createRecoveryKey(files, origins.get(0)) : key,
+                    Map.of(),
+                    Map.of(),
+                    files.config().budget);
         }
-        try (Stream<Path> files = Files.list(directory)) {
-            return files.collect(Collectors.toMap(file -> String.valueOf(file.getFileName()), file -> file));
-        }
-    }
-
-    private static Map<String, byte[]> readExisting(Map<String, Path> files) throws IOException {
-        Map<String, byte[]> contents = new HashMap<>();
-        for (Map.Entry<String, Path> file : files.entrySet()) {
-            // A name with a leading dot is a temporary file of the running node.
-            if (Files.isRegularFile(file.getValue()) && !file.getKey().startsWith(".")) {
+        Map<String, byte[]> contents = new HashMap<>(Map.of(Backup.CONFIG_ROLE, Files.readAllBytes(config.getFile())));
+        for (Map.Entry<String, Path> file : files.mapSettingFiles().entrySet()) {
+            if (Files.exists(file.getValue())) {
                 contents.put(file.getKey(), Files.readAllBytes(file.getValue()));
             }
         }
-        return contents;
+        return new Backup(
+                Files.readAllBytes(files.getHostFiles().getIdentityFile()),
+                access,
+                key,
+                contents,
+                ciphertexts,
+                files.config().budget);
+    }
+
+    private static AccessFile.Network createEntry(NetworkOrigin origin, boolean hasRecord) {
+        NetworkState initialRecord = origin.findInitialRecord();
+        if (hasRecord || initialRecord == null) {
+            return AccessFile.Network.of(origin);
+        }
+        if (origin instanceof NetworkImport) {
+            throw new BadInputException(Asn.format(origin.asn()) + " has only the data of an earlier version; start the"
+                    + " node, which imports it, or copy the node's directories");
+        }
+        return AccessFile.Network.ofNew(initialRecord);
+    }
+
+    /** Returns the recovery key at hand, with only the entries of {@code origins}; null if it has none. */
+    private @Nullable AccessFile selectRecoveryKey(
+            NodeFiles files, List<NetworkOrigin> origins, Map<Integer, NetworkState> records) throws IOException {
+        AccessFile key = recoveryKey.findKey(files);
+        if (key == null) {
+            return null;
+        }
+        Set<Long> asns = origins.stream().map(origin -> Asn.toLong(origin.asn())).collect(Collectors.toSet());
+        WriterKey writer = new WriterKey(key.deriveIdentity());
+        List<AccessFile.Network> entries = key.networks().stream()
+                .filter(entry -> asns.contains(entry.asn()))
+                .toList();
+        if (entries.isEmpty() && recoveryKey.isGiven()) {
+            throw new BadInputException("--recovery-key is the key of other networks");
+        }
+        if (entries.stream()
+                .flatMap(entry -> Stream.ofNullable(records.get(Asn.fromLong(entry.asn()))))
+                .anyMatch(state -> !writer.isListed(state))) {
+            report.printProgress("warning: the host's last record does not list this recovery key");
+        }
+        return entries.isEmpty() ? null : new AccessFile(key.version(), key.keySeed(), entries);
+    }
+
+    /** The backup of one network has no host key, so it needs a recovery key. It never replaces the operator's. */
+    private static AccessFile createRecoveryKey(NodeFiles files, NetworkOrigin origin) throws IOException {
+        AccessFile key = AccessFile.generateKey(List.of(origin));
+        Change check = Change.of((state, context) -> {
+            if (state.getWritersList().stream().anyMatch(writer -> writer.getRole() == Writer.Role.RECOVERY)) {
+                throw new BadInputException("the backup of one network needs its recovery key; give --recovery-key,"
+                        + " or run 'hopproof recovery-key create --as " + Asn.toLong(origin.asn()) + "' first");
+            }
+            return state;
+        });
+        try (RecordSession session = RecordSession.openForNode(files, List.of(origin))) {
+            session.submitChange(
+                    origin.asn(), check.andThen(HostChanges.setRecoveryKey(new WriterKey(key.deriveIdentity()))));
+        }
+        return key;
     }
 }

@@ -29,7 +29,7 @@ import picocli.CommandLine.Option;
 @Command(name = "init", description = "Creates a member's keys, credentials, configuration and admission request.")
 public final class InitCommand implements Callable<Integer> {
     private record Report(
-            long asn, String config, String admissionRequest, String routerProfile, String operatorProfile) {}
+            long asn, String config, String admissionRequest, String routerProfile, String operatorProfile, String recoveryKey) {}
 
     @Option(
             names = {"--as", "--asn"},
@@ -71,24 +71,26 @@ public final class InitCommand implements Callable<Integer> {
                         .apply(new Policy(asn, new int[0], new int[0], new int[0]));
         NodeConfig config = new NodeConfig();
         listenOptions.applyTo(config);
-        checkDirectory(config);
+        // It is renamed last: a request exists only for keys that are on disk, and until then the command can be repeated.
+        PendingFile admission = new PendingFile(directory.resolve(HostFiles.ADMISSION_FILE_NAME));
+        checkDirectory(config, admission.exists());
 
         DurableFiles.createSecretDirectory(directory);
+        network.admission().save(admission.getPath());
         if (!Files.exists(directory.resolve(config.federationFile))) {
             federation.save(directory.resolve(config.federationFile));
         }
         Path configFile = directory.resolve(NodeFiles.CONFIG_NAME);
         config.save(configFile);
         NodeFiles files = NodeFiles.load(configFile);
-        NodeStore.create(files.getDataDirectory(), List.of(network.toStored(policy)));
-        Identity.generate().save(files.getHostKeyFile());
+        DurableFiles.createSecretDirectory(files.getDataDirectory());
+        saveKeys(files, network.createRecord(policy));
         Path routerFile = files.getProfileFile(Access.ROUTER);
         Path operatorFile = files.getProfileFile(Access.OPERATOR);
         files.createProfile(asn, network.routerCredential()).save(routerFile);
         files.createProfile(asn, network.operatorCredential()).save(operatorFile);
-        // Written last: a request exists only for keys that are on disk.
-        Path admissionFile = directory.resolve(NodeFiles.ADMISSION_NAME);
-        network.admission().save(admissionFile);
+        admission.commit();
+        Path admissionFile = admission.target();
 
         report.printReport(
                 new Report(
@@ -96,7 +98,8 @@ public final class InitCommand implements Callable<Integer> {
                         configFile.toString(),
                         admissionFile.toString(),
                         routerFile.toString(),
-                        operatorFile.toString()),
+                        operatorFile.toString(),
+ files.getRecoveryKeyFile().toString()),
                 String.join(
                         "\n",
                         "Created the node of " + Asn.format(asn) + " in " + directory + ". Next:",
@@ -104,41 +107,30 @@ public final class InitCommand implements Callable<Integer> {
                         "  2. hopproof node --config " + configFile,
                         "  3. hopproof policy " + (policy == null ? "set FILE" : "show") + " --profile " + operatorFile,
                         "  4. hopproof backup --config " + configFile + " --output FILE",
-                        "Routers use " + routerFile + ". Both profiles and " + files.getDataDirectory()
-                                + " are secret."));
+                        "  5. Move " + files.getRecoveryKeyFile() + " off this machine. It alone restores the network.",
+                        "Routers use " + routerFile + ". The profiles and the keys in " + directory + " are secret."));
         return ExitCode.OK;
     }
 
-    /**
-     * A node that has ever started has a ledger, unless its data is elsewhere or not mounted. This command uses the default
-     * data directory, and creates the host key before the profiles.
-     */
-    private boolean mayBeInterruptedInit(NodeConfig defaults) {
-        NodeConfig existing;
-        try {
-            existing = NodeConfig.load(directory.resolve(NodeFiles.CONFIG_NAME));
-        } catch (IOException | BadInputException e) {
-            // The command writes this file atomically.
-            return false;
-        }
-        NodeFiles files = new NodeFiles(existing);
-        return existing.dataDirectory.equals(defaults.dataDirectory)
-                && (Files.exists(files.getHostKeyFile()) || !Files.exists(files.getProfileFile(Access.ROUTER)))
-                && Stream.of(
-                                Path.of(NodeFiles.ADMISSION_NAME),
-                                Path.of(RejoinFile.FILE_NAME),
-                                files.getLedgerDirectory().toAbsolutePath())
-                        .noneMatch(name -> Files.exists(directory.resolve(name)));
+    private static void saveKeys(NodeFiles files, NetworkState state) throws IOException {
+        Identity hostKey = Identity.generate();
+        AccessFile recoveryKey = AccessFile.generateKey(List.of(new NetworkOrigin.Created(state)));
+        NetworkState firstRecord = state.toBuilder()
+                .addWriters(new WriterKey(hostKey).toWriter(Writer.Role.HOST))
+                .addWriters(new WriterKey(recoveryKey.deriveIdentity()).toWriter(Writer.Role.RECOVERY))
+                .build();
+        hostKey.save(files.getHostFiles().getIdentityFile());
+        recoveryKey.save(files.getRecoveryKeyFile());
+        AccessFile.createForHost(List.of(AccessFile.Network.ofNew(firstRecord)))
+                .save(files.getHostFiles().getAccessFile());
     }
 
-    private void checkDirectory(NodeConfig config) throws IOException {
-        if (mayBeInterruptedInit(config)) {
-            throw new BadInputException(directory.resolve(NodeFiles.CONFIG_NAME) + " already exists, without "
-                    + NodeFiles.ADMISSION_NAME
-                    + "; if an interrupted 'init' left it, delete the files that it created in "
-                    + directory + " and repeat the command; otherwise choose another --directory");
+    /** The files of an interrupted command may be replaced, unless a node has run on them. */
+    private void checkDirectory(NodeConfig config, boolean wasInterrupted) throws IOException {
+        if (!wasInterrupted
+                || Files.exists(directory.resolve(config.dataDirectory).resolve(StateCache.FILE_NAME))) {
+            NodeFiles.checkUnused(directory);
         }
-        NodeFiles.checkUnused(directory, config);
         Path copy = directory.resolve(config.federationFile);
         if (Files.exists(copy) && Files.mismatch(copy, federationFile) >= 0) {
             throw new BadInputException(copy + " already exists and differs from " + federationFile);

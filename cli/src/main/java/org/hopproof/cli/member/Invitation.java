@@ -16,18 +16,24 @@ import org.hopproof.prover.store.Access;
 /**
  * The secret file from {@code standby add} to {@code standby join}.
  *
+ * @param key the key that the record lists until the standby has replaced it with its own
+ * @param address the standby's name
  * @param config the inviting host's configuration, in TOML
  * @param federation the federation's file, in TOML
- * @param credentials those of the inviting host's profiles, which are for {@code asn}
+ * @param credentials those of the inviting host's profiles
  */
+@JsonIgnoreProperties({"asn", "rejoin"}) // Of version 1, which gets its own error.
 record Invitation(
-        int version, long asn, RejoinFile rejoin, String config, String federation, Map<Access, String> credentials) {
-    static final int FORMAT_VERSION = 1;
+ int version, AccessFile key, Address address, String config, String federation, Map<Access, String> credentials) {
+    static final int FORMAT_VERSION = 2;
 
     Invitation {
+        if (version == 1) {
+            throw new BadInputException("an invitation of 0.4.0 or earlier has ended; run 'hopproof standby add' again");
+        }
         Binary.requireVersion("invitation", version, FORMAT_VERSION);
-        if (asn == 0 || rejoin == null || config == null || federation == null || credentials == null) {
-            throw new BadInputException("asn, rejoin, config, federation and credentials are all required");
+        if (key == null || address == null || config == null || federation == null || credentials == null) {
+            throw new BadInputException("key, address, config, federation and credentials are all required");
         }
     }
 
@@ -40,7 +46,7 @@ record Invitation(
     }
 
     int getAsn() {
-        return Asn.fromLong(asn);
+        return Asn.fromLong(key.networks().get(0).asn());
     }
 
     NodeConfig parseConfig() {
@@ -54,6 +60,6 @@ record Invitation(
     /** Omits the credentials. */
     @Override
     public String toString() {
-        return "Invitation[" + rejoin + "]";
+        return "Invitation[" + address + "]";
     }
 }

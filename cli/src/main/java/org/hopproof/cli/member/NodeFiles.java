@@ -1,194 +1,125 @@
 package org.hopproof.cli.member;
 
-import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import java.time.Duration;
-import java.util.List;
-import java.util.Locale;
-import java.util.Map;
-import java.util.OptionalLong;
-import java.util.concurrent.ExecutionException;
-import java.util.function.Predicate;
-import java.util.stream.Collectors;
-import org.hopproof.core.BadInputException;
-import org.hopproof.core.path.Asn;
-import org.hopproof.daemon.NodeConfig;
-import org.hopproof.gateway.client.ClientProfile;
-import org.hopproof.log.client.LogClient;
-import org.hopproof.log.client.RemoteLogClient;
-import org.hopproof.log.directory.Directory;
-import org.hopproof.log.directory.Federation;
-import org.hopproof.net.Address;
-import org.hopproof.net.Environment;
-import org.hopproof.net.Fingerprint;
-import org.hopproof.net.Identity;
-import org.hopproof.prover.ProverGroup;
-import org.hopproof.prover.replication.AdmissionFile;
-import org.hopproof.prover.replication.MoveFile;
-import org.hopproof.prover.replication.RejoinFile;
-import org.hopproof.prover.store.Access;
-import org.hopproof.prover.store.DataDirectoryLock;
-import org.hopproof.prover.store.NetworkSecrets;
-import org.hopproof.prover.store.NodeStore;
-import org.hopproof.prover.store.SecretsRequest;
-import org.hopproof.prover.store.StoredNetwork;
-import org.jspecify.annotations.Nullable;
-
 /** The files of a node on this machine, found through its configuration. */
 record NodeFiles(NodeConfig config) {
     static final String CONFIG_NAME = "node.toml";
-    static final String ADMISSION_NAME = AdmissionFile.FILE_NAME;
-
-    private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(30);
-    private static final long POLL_INTERVAL_MILLIS = 100;
 
     static NodeFiles load(Path configFile) throws IOException {
         return new NodeFiles(NodeConfig.load(configFile));
     }
 
-    Path getDataDirectory() {
-        return config.resolvePath(config.dataDirectory);
-    }
-
     /** Rejects a {@code directory} that holds any file of a node. */
-    static void checkUnused(Path directory, NodeConfig config) {
+    static void checkUnused(Path directory) {
         if (Files.exists(directory) && !Files.isDirectory(directory)) {
             throw new BadInputException("--directory " + directory + " is not a directory");
         }
-        NodeFiles files = new NodeFiles(config);
+        Path dataDirectory = Path.of(new NodeConfig().dataDirectory);
         for (Path name : List.of(
                 Path.of(CONFIG_NAME),
-                Path.of(ADMISSION_NAME),
-                Path.of(RejoinFile.FILE_NAME),
-                files.getHostKeyFile(),
-                files.getDataDirectory().resolve(NodeStore.FILE_NAME),
-                files.getProfileFile(Access.ROUTER),
-                files.getProfileFile(Access.OPERATOR))) {
+                Path.of(HostFiles.ADMISSION_FILE_NAME),
+                Path.of(HostFiles.IDENTITY_FILE_NAME),
+                Path.of(AccessFile.FILE_NAME),
+                Path.of(AccessFile.RECOVERY_KEY_NAME),
+                Path.of(getProfileName(Access.ROUTER)),
+                Path.of(getProfileName(Access.OPERATOR)),
+                dataDirectory.resolve(HostFiles.IDENTITY_FILE_NAME),
+                dataDirectory.resolve(StateCache.FILE_NAME),
+                dataDirectory.resolve(OldHost.STORE_NAME))) {
             if (Files.exists(directory.resolve(name))) {
                 throw new BadInputException(directory.resolve(name) + " already exists; choose another --directory");
             }
         }
     }
 
+    HostFiles getHostFiles() {
+        return config.resolveFiles();
+    }
+
+    Path getDataDirectory() {
+        return getHostFiles().dataDirectory();
+    }
+
     Path getFederationFile() {
         return config.resolvePath(config.federationFile);
     }
 
-    Path getLedgerDirectory() {
-        return getDataDirectory().resolve(ProverGroup.LEDGER_DIRECTORY);
-    }
-
-    /** Returns the files that a backup holds beside the configuration, by the name of their role. */
-    Map<String, Path> mapSettingFiles() {
-        return Map.of(
-                "federation", getFederationFile(),
-                "router", getProfileFile(Access.ROUTER),
-                "operator", getProfileFile(Access.OPERATOR));
-    }
-
-    /** See {@link MoveFile}. */
-    Path getReplacedKeyFile() {
-        return getDataDirectory().resolve(MoveFile.FILE_NAME);
-    }
-
-    Fingerprint loadFingerprint() throws IOException {
-        return Identity.load(getHostKeyFile()).getFingerprint();
-    }
-
-    /** What has become of a request. One that waits for the node's start counts as not replicated. */
-    record Effect(boolean isInEffect, boolean isReplicated) {
-        /** Ends the sentence that reports the change. */
-        String describe() {
-            return (isInEffect ? "." : "; this takes effect when the node starts.")
-                    + " Earlier backups are then outdated: run 'hopproof backup'.";
-        }
-
-        void printWarning(ReportOptions report) {
-            if (isInEffect && !isReplicated) {
-                report.printProgress("warning: the change is in effect, but not replicated: another host of the network"
-                        + " has not confirmed it. Bring that host back, or run 'hopproof backup'.");
-            }
-        }
-    }
-
-    /**
-     * Leaves {@code request} for the node. If that runs, it waits until the log holds the change, with any new epoch and
-     * without any removed host.
-     *
-     * @param isApplied whether secrets show the change
-     */
-    Effect submitRequest(NodeStore store, int asn, SecretsRequest request, Predicate<NetworkSecrets> isApplied)
-            throws IOException, InterruptedException {
-        return waitForEffect(store, store.addRequest(asn, request), isApplied);
-    }
-
-    /** Like {@link #submitRequest}, for a request that is in the store. */
-    Effect waitForEffect(NodeStore store, SecretsRequest.Queued queued, Predicate<NetworkSecrets> isApplied)
-            throws IOException, InterruptedException {
-        if (!isNodeRunning()) {
-            return new Effect(false, false);
-        }
-        if (!isApplied.test(waitForRequest(store, queued, secrets -> true, REQUEST_TIMEOUT))) {
-            throw new IOException("a change on another host of the network replaced this one; run the command again");
-        }
-        return new Effect(true, store.isLastRequestReplicated(queued.asn()));
-    }
-
-    boolean isNodeRunning() throws IOException {
-        return DataDirectoryLock.isLocked(getDataDirectory());
-    }
-
-    /** Returns the log's security sequence number of {@code network}; empty if the log cannot be read or lacks it. */
-    OptionalLong readLoggedSequence(StoredNetwork network) throws IOException, InterruptedException {
-        Directory directory = readDirectory(Identity.load(getHostKeyFile()), List.of(network));
-        int index = directory == null ? -1 : directory.findIndex(network.asn());
-        return directory == null || index < 0
-                ? OptionalLong.empty()
-                : OptionalLong.of(directory.getSecuritySequence(index));
-    }
-
-    /** Returns the log's present directory, or null if the keys of {@code networks} cannot read it. */
-    @Nullable
-    Directory readDirectory(Identity identity, List<StoredNetwork> networks) throws IOException, InterruptedException {
-        try (LogClient log = RemoteLogClient.createForHost(
-                Federation.load(getFederationFile()),
-                identity,
-                networks.stream().collect(Collectors.toMap(StoredNetwork::asn, StoredNetwork::keys)),
-                Environment.SYSTEM)) {
-            return log.sync().get();
-        } catch (ExecutionException e) {
-            return null;
-        }
-    }
-
-    /** Returns the secrets once the node has finished {@code queued} and they meet {@code condition}. */
-    static NetworkSecrets waitForRequest(
-            NodeStore store, SecretsRequest.Queued queued, Predicate<NetworkSecrets> condition, Duration timeout)
-            throws IOException, InterruptedException {
-        long startNanos = System.nanoTime();
-        while (store.hasRequest(queued)
-                || !condition.test(store.loadNetwork(queued.asn()).secrets())) {
-            if (System.nanoTime() - startNanos > timeout.toNanos()) {
-                throw new IOException("the node did not finish the change in " + timeout.toSeconds()
-                        + " s. It stays requested, and takes effect once the node is admitted and reaches the log");
-            }
-            Thread.sleep(POLL_INTERVAL_MILLIS);
-        }
-        return store.loadNetwork(queued.asn()).secrets();
-    }
-
-    Path getHostKeyFile() {
-        return getDataDirectory().resolve(NodeConfig.IDENTITY_FILE_NAME);
+    Path getRecoveryKeyFile() {
+        return getHostFiles().keyDirectory().resolve(AccessFile.RECOVERY_KEY_NAME);
     }
 
     /** Returns where {@code init} writes the profile with {@code access}. */
     Path getProfileFile(Access access) {
-        return config.resolvePath(access.name().toLowerCase(Locale.ROOT) + ".toml");
+        return config.resolvePath(getProfileName(access));
     }
 
-    NodeStore openStore() throws IOException {
-        return NodeStore.open(getDataDirectory());
+    private static String getProfileName(Access access) {
+        return Labels.format(access) + ".toml";
+    }
+
+    /** Returns the files that a backup holds beside the configuration and the keys, by the name of their role. */
+    Map<String, Path> mapSettingFiles() {
+        return Map.of(
+                "federation", getFederationFile(),
+                "admission", getHostFiles().getAdmissionFile(),
+                "router", getProfileFile(Access.ROUTER),
+                "operator", getProfileFile(Access.OPERATOR));
+    }
+
+    Identity loadIdentity() throws IOException {
+        return getHostFiles().loadIdentity();
+    }
+
+    /** Raises {@link BadInputException} while the node runs. */
+    DataDirectoryLock lockStoppedNode() throws IOException {
+        DurableFiles.createSecretDirectory(getDataDirectory());
+        return DataDirectoryLock.acquire(getDataDirectory());
+    }
+
+    /** Returns the network of {@code --as}, or all if that is null. */
+    List<NetworkOrigin> selectNetworks(Fingerprint host, @Nullable String asnText) throws IOException {
+        List<NetworkOrigin> origins = getHostFiles().loadOrigins(host, config.budget);
+        if (asnText == null) {
+            return origins;
+        }
+        int asn = Asn.parse(asnText);
+        return List.of(origins.stream()
+                .filter(origin -> origin.asn() == asn)
+                .findFirst()
+                .orElseThrow(() -> new BadInputException("this node does not run " + Asn.format(asn))));
+    }
+
+    List<NetworkOrigin> selectNetworks(@Nullable String asnText) throws IOException {
+        return selectNetworks(loadIdentity().getFingerprint(), asnText);
+    }
+
+    /** Returns the network of {@code --as}, which may be omitted if the node runs only one. */
+    NetworkOrigin selectNetwork(@Nullable String asnText) throws IOException {
+        List<NetworkOrigin> origins = selectNetworks(asnText);
+        if (origins.size() != 1) {
+            throw new BadInputException("this node runs " + origins.size() + " networks; select one with --as");
+        }
+        return origins.get(0);
+    }
+
+    /** Returns by ASN the record of each of {@code origins} that {@code ciphertexts} has and {@code host} can decrypt. */
+    Map<Integer, NetworkState> decryptRecords(
+            Identity host, List<NetworkOrigin> origins, Map<Integer, byte[]> ciphertexts) throws IOException {
+        byte[] federationKey = Federation.load(getFederationFile()).publicKey();
+        List<WriterKey> keys = List.of(new WriterKey(host));
+        Map<Integer, NetworkState> records = new ConcurrentHashMap<>();
+        origins.parallelStream()
+                .filter(origin -> ciphertexts.containsKey(origin.asn()))
+                .forEach(origin -> {
+                    try {
+                        records.put(
+                                origin.asn(),
+                                new StateCipher(federationKey, origin.asn(), origin.getPresharedKey())
+                                        .decrypt(requireNonNull(ciphertexts.get(origin.asn())), keys));
+                    } catch (IOException e) {
+                        // It is from before a move, and the node ignores it too.
+                    }
+                });
+        return records;
     }
 
     /** Returns a profile with this node's addresses and host key. */
@@ -197,8 +128,14 @@ record NodeFiles(NodeConfig config) {
                 asn,
                 getClientAddress(config.streamListen),
                 getClientAddress(config.http.listen()),
-                loadFingerprint(),
+                loadIdentity().getFingerprint(),
                 credential);
+    }
+
+    /** Rewrites the profile in {@code file} for this node's addresses and host key. */
+    void updateProfile(Path file) throws IOException {
+        ClientProfile profile = ClientProfile.load(file);
+        createProfile(profile.asn(), profile.credential()).save(file);
     }
 
     private Address getClientAddress(Address listen) {
@@ -210,21 +147,5 @@ record NodeFiles(NodeConfig config) {
 
     static boolean isWildcard(Address address) {
         return address.host().matches("[0.:]+");
-    }
-
-    /** Returns the network of {@code --as}, which may be omitted if the store holds only one. */
-    static StoredNetwork selectNetwork(NodeStore store, @Nullable String asnText) throws IOException {
-        List<StoredNetwork> networks = store.loadNetworks();
-        if (asnText == null) {
-            if (networks.size() != 1) {
-                throw new BadInputException("this node runs " + networks.size() + " networks; select one with --as");
-            }
-            return networks.get(0);
-        }
-        int asn = Asn.parse(asnText);
-        return networks.stream()
-                .filter(network -> network.asn() == asn)
-                .findFirst()
-                .orElseThrow(() -> new BadInputException("this node does not run " + Asn.format(asn)));
     }
 }

@@ -18,7 +18,7 @@ import picocli.CommandLine.Option;
 /** The {@code restore} command. It deletes nothing. */
 @Command(
         name = "restore",
-        description = "Restores a node onto an empty disk, or adds the networks of a backup to a stopped node.")
+        description = "Makes a stopped or empty node a host of the networks of a backup or a recovery key.")
 public final class RestoreCommand implements Callable<Integer> {
     private record Report(
             int networkCount, boolean needsMove, @Nullable String replacedFiles, List<String> warnings) {}
@@ -26,11 +26,17 @@ public final class RestoreCommand implements Callable<Integer> {
     @Mixin
     private ConfigOption config;
 
-    @Option(names = "--input", required = true, paramLabel = "FILE", description = "A file written by 'backup'.")
+    @Option(names = "--input", required = true, paramLabel = "FILE", description = "A backup, or a recovery key.")
     private Path inputFile;
 
-    @Option(names = "--replace", description = "First copies the files that the backup replaces to a subdirectory.")
+    @Option(names = "--replace", description = "Moves files that are unreadable or in the way to a subdirectory.")
     private boolean isReplacing;
+
+    @Option(names = "--move", description = "Also drops all other hosts, as 'move' does.")
+    private boolean isMove;
+
+    @Mixin
+    private RecoveryKeyOption recoveryKey;
 
     @Mixin
     private PassphraseOption passphrase;
@@ -41,47 +47,65 @@ public final class RestoreCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException {
         AtomicReference<@Nullable String> usedPassphrase = new AtomicReference<>();
-        Backup backup = Backup.load(inputFile, () -> {
+        RestoreSource source = RestoreSource.load(inputFile, () -> {
             String text = passphrase.readPassphrase(config.getFile());
             usedPassphrase.set(text);
             return text;
         });
-        byte[] savedConfig = backup.files().get(BackupCommand.CONFIG_ROLE);
-        Restoration.writeIfMissing(config.getFile(), savedConfig);
-        if (!Files.exists(config.getFile())) {
-            throw new BadInputException(config.getFile() + " does not exist, and " + inputFile
-                    + " is a backup of version 1 or of one network, which holds no configuration. Put node.toml and"
-                    + " federation.toml there first; a node.toml with only 'version = 1' gives the default addresses");
+        NodeFiles files = prepareConfig(source);
+        List<RecoveryKey> keys = Stream.concat(
+                        Stream.ofNullable(recoveryKey.findKey(files)).map(RecoveryKey::of),
+                        source.recoveryKeys().stream())
+                .toList();
+        try (DataDirectoryLock ignored = files.lockStoppedNode()) {
+            HostRestore restore = new HostRestore(config.getFile(), files, source, isReplacing);
+            restore.restoreNetworks(keys, isMove);
+            if (isMove) {
+                moveNetworks(new HostMove(files, keys, report), source, restore.hasSavedHostKey());
+            }
+            String opening = usedPassphrase.get();
+            if (opening != null) {
+                PassphraseOption.saveDefaultIfMissing(config.getFile(), opening);
+            }
+            printReport(source.origins().size(), restore.findArchiveDirectory(), restore.getWarnings());
         }
-        Restoration restoration = new Restoration(config.getFile(), config.loadFiles(), backup);
-        String opening = usedPassphrase.get();
-        Restoration.Result result = restoration.restoreFiles(
-                isReplacing,
-                () -> {
-                    if (opening != null) {
-                        PassphraseOption.saveDefaultIfMissing(config.getFile(), opening);
-                    }
-                },
-                () -> {});
-        boolean needsMove = !result.moveCommands().isEmpty();
-        Path replaced = result.archiveDirectory();
-        report.printReport(
-                new Report(
-                        backup.networks().size(),
-                        needsMove,
-                        replaced == null ? null : replaced.toString(),
-                        result.warnings()),
-                "Restored " + backup.networks().size() + " network(s)."
-                        + (replaced == null ? "" : " The previous files are in " + replaced + ".")
-                        + result.warnings().stream()
-                                .map(warning -> "\n" + warning)
-                                .collect(Collectors.joining())
-                        + (needsMove
-                                ? "\nThe host key is not the backup's. To run them here, use '"
-                                        + String.join("' and '", result.moveCommands()) + "'."
-                                : "")
-                        + "\nStart the node. 'hopproof status' then says what has changed since the backup, and"
-                        + " what to do about it.");
         return ExitCode.OK;
+    }
+
+    private NodeFiles prepareConfig(RestoreSource source) throws IOException {
+        Path configFile = config.getFile();
+        HostRestore.writeMissingFile(configFile, source.files().get(Backup.CONFIG_ROLE));
+        if (!Files.exists(configFile)) {
+            NodeConfig defaults = new NodeConfig();
+            Path federationFile = configFile.resolveSibling(defaults.federationFile);
+            if (!Files.exists(federationFile)) {
+                throw new BadInputException(inputFile + " holds no configuration. Put the federation's file at "
+                        + federationFile + " first, and write " + configFile + " unless the defaults will do");
+            }
+            defaults.save(configFile);
+        }
+        return config.loadFiles();
+    }
+
+    /** The machine on which the backup was taken has the saved host key, so only a new key stops it. */
+    private static void moveNetworks(HostMove move, RestoreSource source, boolean hasSavedHostKey) throws IOException {
+        if (hasSavedHostKey) {
+            move.replaceHostKey();
+            move.updateProfiles();
+        } else {
+            Set<Integer> asns = source.getAsns();
+            move.moveNetworks(move.files().selectNetworks(null).stream()
+                    .filter(origin -> asns.contains(origin.asn()))
+                    .toList());
+        }
+    }
+
+    private void printReport(int networkCount, @Nullable Path replaced, List<String> warnings) {
+        report.printReport(
+                new Report(networkCount, false, replaced == null ? null : replaced.toString(), warnings),
+                "Restored " + networkCount + " network(s)."
+                        + (replaced == null ? "" : " The previous files are in " + replaced + ".")
+                        + warnings.stream().map(warning -> "\n" + warning).collect(Collectors.joining())
+                        + "\nStart the node, and check 'hopproof status'.");
     }
 }

@@ -24,10 +24,11 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-/** The {@code rotate} commands. They leave a request in the store, which the node records in the log. */
+/** The {@code rotate} commands. Each is one write to the log, whether or not the node runs. */
 @Command(name = "rotate", description = "Replaces a network's keys or credentials. For the host key, see 'move'.")
 public final class RotateCommand {
-    private static final String ASN_DESCRIPTION = "The network, if the node runs several.";
+    private static final long POLL_INTERVAL_MILLIS = 100;
+    private static final Duration ACCEPTANCE_TIMEOUT = Duration.ofSeconds(25);
 
     private record KeyReport(long asn, boolean isFinished, boolean replicated) {}
 
@@ -38,37 +39,63 @@ public final class RotateCommand {
     @Command(
             name = "keys",
             description =
-                    "Replaces the signing and agreement keys. The running node publishes them, then commits a new epoch.")
+                    "Replaces the signing and agreement keys. A running host commits a new epoch 10 s later.")
     void rotateKeys(
             @Mixin ConfigOption config,
-            @Option(names = "--as", paramLabel = "ASN", description = ASN_DESCRIPTION) @Nullable String asnText,
+            @Mixin NetworkOption network,
             @Option(
                             names = "--timeout",
                             paramLabel = "SECONDS",
                             defaultValue = "60",
-                            description = "How long to wait for the node; 0 does not wait. Default: ${DEFAULT-VALUE}.")
+                            description = "How long to wait for that epoch while the node runs; 0 does not wait. Default: ${DEFAULT-VALUE}.")
                     int timeoutSeconds,
             @Mixin ReportOptions report)
             throws IOException, InterruptedException {
         if (timeoutSeconds < 0) {
             throw new BadInputException("--timeout " + timeoutSeconds + " is negative");
         }
-        try (NodeStore store = config.loadFiles().openStore()) {
-            int asn = NodeFiles.selectNetwork(store, asnText).asn();
-            SecretsRequest.Queued queued = store.addRequest(asn, SecretsRequest.rotateKeys(NetworkKeys.generate()));
-            if (timeoutSeconds > 0) {
-                report.printProgress("Waiting for the node to publish the new keys, which takes about 10 s...");
-                NodeFiles.waitForRequest(
-                        store, queued, secrets -> secrets.nextKeys() == null, Duration.ofSeconds(timeoutSeconds));
+        NodeFiles files = config.loadFiles();
+        NetworkOrigin origin = files.selectNetwork(network.asnText);
+        int asn = origin.asn();
+        try (RecordSession session = RecordSession.openForNode(files, List.of(origin))) {
+            NetworkKeys keys = NetworkKeys.generate();
+            session.submitChange(asn, AccessChanges.rotateKeys(keys));
+            updateAdmission(files, keys.createAdmission(asn));
+            if (timeoutSeconds > 0 && session.isNodeRunning()) {
+                report.printProgress("Waiting for the epoch under the new keys, which takes about 10 s...");
+                waitForEpoch(session, asn, Duration.ofSeconds(timeoutSeconds));
             }
-            NodeFiles.Effect effect =
-                    new NodeFiles.Effect(timeoutSeconds > 0, timeoutSeconds > 0 && store.isLastRequestReplicated(asn));
-            effect.printWarning(report);
+            boolean isFinished = !isEpochDue(session, asn);
             report.printReport(
-                    new KeyReport(Asn.toLong(asn), effect.isInEffect(), effect.isReplicated()),
-                    Asn.format(asn)
-                            + (timeoutSeconds > 0 ? " has new keys." : " will rotate its keys while the node runs.")
-                            + " Earlier backups then no longer work: run 'hopproof backup'.");
+                    new KeyReport(Asn.toLong(asn), isFinished, true),
+                    Asn.format(asn) + " has new keys."
+                            + (isFinished ? "" : " A running host commits an epoch under them after about 10 s."));
+        }
+    }
+
+    /** The file is sent again after a revocation, and must not bring retired keys back. */
+    private static void updateAdmission(NodeFiles files, Admission admission) throws IOException {
+        Path file = files.getHostFiles().getAdmissionFile();
+        if (Files.exists(file) && Admission.load(file).asn() == admission.asn()) {
+            admission.save(file);
+        }
+    }
+
+    private static boolean isEpochDue(RecordSession session, int asn) {
+        NetworkState state = session.findRecord(asn);
+        return state == null || (state.hasPolicy() && state.getKeys().getIsEpochDue());
+    }
+
+    private static void waitForEpoch(RecordSession session, int asn, Duration timeout)
+            throws IOException, InterruptedException {
+        long startNanos = System.nanoTime();
+        while (isEpochDue(session, asn)) {
+            if (System.nanoTime() - startNanos > timeout.toNanos()) {
+                throw new IOException("the new keys are in effect, but no host has committed an epoch under them in "
+                        + timeout.toSeconds() + " s; check 'hopproof status'");
+            }
+            Thread.sleep(POLL_INTERVAL_MILLIS);
+            session.syncRecords();
         }
     }
 
@@ -79,7 +106,7 @@ public final class RotateCommand {
     void rotateCredential(
             @Parameters(paramLabel = "router|operator", description = "The credential to replace.") Access access,
             @Mixin ConfigOption config,
-            @Option(names = "--as", paramLabel = "ASN", description = ASN_DESCRIPTION) @Nullable String asnText,
+            @Mixin NetworkOption network,
             @Option(
                             names = "--output",
                             paramLabel = "FILE",
@@ -90,62 +117,68 @@ public final class RotateCommand {
             throws IOException, InterruptedException {
         NodeFiles files = config.loadFiles();
         Path file = outputFile == null ? files.getProfileFile(access) : outputFile;
-        try (NodeStore store = files.openStore()) {
-            int asn = NodeFiles.selectNetwork(store, asnText).asn();
+        NetworkOrigin origin = files.selectNetwork(network.asnText);
+        try (RecordSession session = RecordSession.openForNode(files, List.of(origin))) {
             String credential = Credentials.generate();
-            SecretsRequest.Queued queued = queueWithProfiles(
-                    files, store, asn, SecretsRequest.replaceCredential(access, credential), Map.of(file, credential));
-            NodeFiles.Effect effect =
-                    files.waitForEffect(store, queued, secrets -> secrets.authenticate(credential) == access);
-            effect.printWarning(report);
-            report.printReport(
-                    new CredentialReport(Asn.toLong(asn), file.toString(), effect.isInEffect(), effect.isReplicated()),
-                    "Wrote the new credential of " + Asn.format(asn) + " to " + file + effect.describe());
+            replaceCredentials(
+                    files,
+                    session,
+                    origin.asn(),
+                    AccessChanges.replaceCredential(access, credential),
+                    Map.of(file, credential));
+        }
+        report.printReport(
+                new CredentialReport(Asn.toLong(origin.asn()), file.toString(), true, true),
+                "Wrote the new credential of " + Asn.format(origin.asn()) + " to " + file + ".");
+    }
+
+    /** Submits {@code change}, and replaces the profiles of {@code credentialByFile} once the log has acknowledged it. */
+    private static void replaceCredentials(
+            NodeFiles files, RecordSession session, int asn, Change change, Map<Path, String> credentialByFile)
+            throws IOException, InterruptedException {
+        for (Path file : credentialByFile.keySet()) {
+            if (Files.exists(file) && ClientProfile.load(file).asn() != asn) {
+                throw new BadInputException(file + " is the profile of another network; name another with --output");
+            }
+        }
+        for (Map.Entry<Path, String> entry : credentialByFile.entrySet()) {
+            files.createProfile(asn, entry.getValue()).save(new PendingFile(entry.getKey()).getPath());
+        }
+        session.submitWithFiles(
+                asn,
+                change,
+                credentialByFile.keySet().stream().map(PendingFile::new).toList());
+        if (session.isNodeRunning()) {
+            waitForAcceptance(
+                    files.createProfile(asn, credentialByFile.values().iterator().next()));
         }
     }
 
-    /**
-     * Queues {@code request} and replaces the profiles of {@code credentialByFile}. They are written before the request
-     * and renamed after it, so that a failed write leaves the old credentials in effect and in their profiles.
-     */
-    private static SecretsRequest.Queued queueWithProfiles(
-            NodeFiles files, NodeStore store, int asn, SecretsRequest request, Map<Path, String> credentialByFile)
-            throws IOException {
+    /** The node learns of the change with its next sync, and a script may use the new profile at once. */
+    private static void waitForAcceptance(ClientProfile profile) throws InterruptedException {
+        long startNanos = System.nanoTime();
+        while (isRefused(profile) && System.nanoTime() - startNanos < ACCEPTANCE_TIMEOUT.toNanos()) {
+            Thread.sleep(POLL_INTERVAL_MILLIS);
+        }
+    }
+
+    private static boolean isRefused(ClientProfile profile) {
         try {
-            for (Map.Entry<Path, String> entry : credentialByFile.entrySet()) {
-                Path file = entry.getKey();
-                if (Files.exists(file) && ClientProfile.load(file).asn() != asn) {
-                    throw new BadInputException(
-                            file + " is the profile of another network; name another with --output");
-                }
-                files.createProfile(asn, entry.getValue()).save(getStagedFile(file));
-            }
-            SecretsRequest.Queued queued = store.addRequest(asn, request);
-            for (Path file : credentialByFile.keySet()) {
-                Files.move(getStagedFile(file), file, StandardCopyOption.ATOMIC_MOVE);
-                DurableFiles.syncPath(
-                        Objects.requireNonNull(file.toAbsolutePath().getParent()));
-            }
-            return queued;
-        } finally {
-            for (Path file : credentialByFile.keySet()) {
-                Files.deleteIfExists(getStagedFile(file));
-            }
+            new ApiClient(profile, ACCEPTANCE_TIMEOUT).get("metrics-credential", JsonNode.class);
+            return false;
+        } catch (IOException e) {
+            return e instanceof ApiException refusal
+                    && refusal.getStatusCode() == HttpResponseStatus.UNAUTHORIZED.code();
         }
-    }
-
-    private static Path getStagedFile(Path file) {
-        return file.resolveSibling(
-                "." + file.getFileName() + "." + ProcessHandle.current().pid() + ".tmp");
     }
 
     @Command(
             name = "all",
-            description = "For a node whose status is secrets_outdated, if no newer backup exists. Replaces both"
-                    + " credentials and the token key, removes all standbys, and sets guess_limit to 0.")
+            description = "Ends all access but the recovery key's: replaces both credentials and the token key, removes all"
+                    + " other hosts, and sets guess_limit to 0.")
     void rotateAll(
             @Mixin ConfigOption config,
-            @Option(names = "--as", paramLabel = "ASN", description = ASN_DESCRIPTION) @Nullable String asnText,
+            @Mixin NetworkOption network,
             @Option(
                             names = "--output",
                             paramLabel = "DIR",
@@ -155,39 +188,42 @@ public final class RotateCommand {
             @Mixin ReportOptions report)
             throws IOException, InterruptedException {
         NodeFiles files = config.loadFiles();
-        try (NodeStore store = files.openStore()) {
-            StoredNetwork network = NodeFiles.selectNetwork(store, asnText);
-            int asn = network.asn();
-            boolean isRunning = files.isNodeRunning();
-            OptionalLong loggedSequence = isRunning ? OptionalLong.empty() : files.readLoggedSequence(network);
-            if (!isRunning && loggedSequence.isEmpty()) {
-                report.printProgress(
-                        "warning: the log cannot be read, so this rotation applies only if the node's secrets"
-                                + " are current. If 'hopproof status' says that they are outdated, run this command again.");
-            }
-            String routerCredential = Credentials.generate();
-            String operatorCredential = Credentials.generate();
-            SecretsRequest.Queued queued = queueWithProfiles(
+        NetworkOrigin origin = files.selectNetwork(network.asnText);
+        int asn = origin.asn();
+        String routerCredential = Credentials.generate();
+        String operatorCredential = Credentials.generate();
+        if (origin instanceof NetworkImport old) {
+            // It applies only if this command imports the network, whose stored secrets may then be outdated.
+            origin = old.withRevocation(routerCredential, operatorCredential, readLoggedSequence(files, old));
+        }
+        Change change = AccessChanges.replaceCredential(Access.ROUTER, routerCredential)
+                .andThen(AccessChanges.replaceCredential(Access.OPERATOR, operatorCredential))
+                .andThen(AccessChanges.closeBudget())
+                .andThen(HostMove.createChange(files.loadIdentity()))
+                .withForce();
+        try (RecordSession session = RecordSession.openForNode(files, List.of(origin))) {
+            replaceCredentials(
                     files,
-                    store,
+                    session,
                     asn,
-                    loggedSequence.isEmpty()
-                            ? SecretsRequest.revokeAll(routerCredential, operatorCredential)
-                            : SecretsRequest.revokeAll(
-                                    routerCredential, operatorCredential, loggedSequence.getAsLong()),
+                    change,
                     Map.of(
                             selectOutputFile(files.getProfileFile(Access.ROUTER), outputDirectory), routerCredential,
                             selectOutputFile(files.getProfileFile(Access.OPERATOR), outputDirectory),
                                     operatorCredential));
-            NodeFiles.Effect effect = files.waitForEffect(
-                    store, queued, secrets -> secrets.authenticate(operatorCredential) == Access.OPERATOR);
-            effect.printWarning(report);
-            report.printReport(
-                    new RevocationReport(Asn.toLong(asn), effect.isInEffect(), effect.isReplicated()),
-                    "Replaced the credentials and the token key of " + Asn.format(asn)
-                            + effect.describe()
-                            + "\nBefore that, repeat any 'budget block', give the routers the new profile and the output of"
-                            + " 'tokens export', and set your limits with 'budget set'.");
+        }
+        report.printReport(
+                new RevocationReport(Asn.toLong(asn), true, true),
+                "Replaced the credentials and the token key of " + Asn.format(asn) + ", and removed its other hosts."
+                        + "\nGive the routers the new profile and the output of 'tokens export', check the blocks with"
+                        + " 'budget show', and set your limits with 'budget set'.");
+    }
+
+    private static long readLoggedSequence(NodeFiles files, NetworkImport origin) throws IOException {
+        try (RecordSession session = RecordSession.open(files, files.loadIdentity(), List.of(origin))) {
+            Directory directory = session.getView(origin.asn()).logView().directory();
+            int index = directory.findIndex(origin.asn());
+            return index < 0 ? 0 : directory.getSecuritySequence(index);
         }
     }
 

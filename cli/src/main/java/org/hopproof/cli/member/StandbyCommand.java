@@ -34,127 +34,138 @@ import picocli.CommandLine.Option;
 /** The {@code standby} commands. */
 @Command(name = "standby", description = "Adds or removes a further host of a network.")
 public final class StandbyCommand {
-    private static final String ASN_DESCRIPTION = "The network, if the node runs several.";
+    
 
     private record ChangeReport(
-            long asn, Address address, Fingerprint fingerprint, boolean isInEffect, boolean replicated) {}
+            long asn, @Nullable String address, Fingerprint fingerprint, boolean isInEffect, boolean replicated) {}
 
     private record JoinReport(long asn, String config, Fingerprint hostFingerprint) {}
+
+    private record ImportReport(int networkCount, List<String> warnings) {}
+
+    /** The host to remove. */
+    static final class HostArgument {
+        @Option(names = "--address", required = true, paramLabel = "HOST:PORT", description = "As in 'status'.")
+        private @Nullable String addressText;
+
+        @Option(names = "--fingerprint", required = true, paramLabel = "HEX", description = "As in 'status'.")
+        private @Nullable String fingerprintText;
+
+        Fingerprint selectHost(NetworkState state) {
+            if (addressText == null) {
+                return new Fingerprint(requireNonNull(fingerprintText));
+            }
+            return findHost(state, Address.parse(addressText))
+                    .orElseThrow(() -> new BadInputException("--address " + addressText + " is not one of the hosts "
+                            + state.getHostAddressesMap().values()));
+        }
+    }
+
+    private static Optional<Fingerprint> findHost(NetworkState state, Address address) {
+        return States.listHosts(state).stream()
+                .filter(host -> address.toString().equals(HostChanges.findAddress(state, host)))
+                .findFirst();
+    }
 
     @Command(name = "add", description = "On a host of the network: lists a new standby and writes its invitation.")
     void addStandby(
             @Mixin ConfigOption config,
-            @Option(names = "--as", paramLabel = "ASN", description = ASN_DESCRIPTION) @Nullable String asnText,
+            @Mixin NetworkOption network,
             @Option(
                             names = "--address",
                             required = true,
                             paramLabel = "HOST:PORT",
-                            description = "Where the standby will accept this host, such as standby.example.net:8475.")
+                            description = "The standby's name, such as standby.example.net:8475. Nothing connects to that port.")
                     String addressText,
             @Option(
                             names = "--local-address",
                             paramLabel = "HOST:PORT",
-                            description = "Where this host will accept the standby. Required for the first standby.")
+                            description = "This host's name, for 'status' and 'standby remove'.")
                     @Nullable
                     String localAddressText,
             @Option(names = "--output", required = true, paramLabel = "FILE", description = "The invitation to write.")
                     Path outputFile,
             @Mixin ReportOptions report)
-            throws IOException, InterruptedException {
+            throws IOException {
         NodeFiles files = config.loadFiles();
         Address address = parseHostAddress("--address", addressText);
         if (Files.exists(outputFile)) {
             throw new BadInputException("--output " + outputFile + " already exists; name another file");
         }
-        try (NodeStore store = files.openStore()) {
-            StoredNetwork network = NodeFiles.selectNetwork(store, asnText);
-            NetworkSecrets secrets = applyQueuedRequests(files, store, network);
-            HostRecord local = findLocalHost(files, secrets, localAddressText);
-            List<HostRecord> hosts = new ArrayList<>(secrets.hosts());
-            hosts.removeIf(host -> host.fingerprint().equals(local.fingerprint()));
-            hosts.add(0, local);
-            if (hosts.stream().anyMatch(host -> host.address().equals(address))) {
+        Address localAddress = localAddressText == null ? null : parseHostAddress("--local-address", localAddressText);
+        if (address.equals(localAddress)) {
+            throw new BadInputException("--address " + address + " is a host of the network already");
+        }
+        NetworkOrigin origin = files.selectNetwork(network.asnText);
+        PendingFile file = new PendingFile(outputFile);
+        AccessFile key = selectInvitationKey(file, origin, address);
+        WriterKey standby = new WriterKey(key.deriveIdentity());
+        try (RecordSession session = RecordSession.openForNode(files, List.of(origin))) {
+            NetworkState known = session.findRecord(origin.asn());
+            createInvitation(files, known == null ? origin.findInitialRecord() : known, key, address)
+                    .save(file.getPath());
+            session.submitWithFiles(
+                    origin.asn(),
+                    createAddition(standby, address, files.loadIdentity().getFingerprint(), localAddress),
+                    List.of(file));
+        }
+        report.printReport(
+                new ChangeReport(Asn.toLong(origin.asn()), address.toString(), standby.getFingerprint(), true, true),
+                "Added the standby at " + address + ".\nCopy " + outputFile
+                        + ", which is secret, to that machine and run there:"
+                        + "\n  hopproof standby join --input " + outputFile.getFileName() + " --directory DIR");
+    }
+
+    /** The record may list the key of an interrupted command. */
+    private static AccessFile selectInvitationKey(PendingFile file, NetworkOrigin origin, Address address)
+            throws IOException {
+        Invitation earlier = file.exists() ? Invitation.load(file.getPath()) : null;
+        return earlier != null && earlier.getAsn() == origin.asn() && earlier.address().equals(address)
+                ? earlier.key()
+                : AccessFile.generateKey(List.of(origin));
+    }
+
+    private static Change createAddition(
+            WriterKey standby, Address address, Fingerprint localHost, @Nullable Address localAddress) {
+        return Change.of((state, context) -> {
+            if (findHost(state, address)
+                    .filter(host -> !host.equals(standby.getFingerprint()))
+                    .isPresent()) {
                 throw new BadInputException("--address " + address
                         + " is a host of the network already; to replace it, run 'hopproof standby remove' first");
             }
-            if (hosts.size() >= Directory.SLOT_COUNT) {
-                throw new BadInputException(Asn.format(network.asn()) + " has the limit of " + Directory.SLOT_COUNT
-                        + " hosts; run 'hopproof standby remove' first");
-            }
-            Identity identity = Identity.generate();
-            HostRecord standby = new HostRecord(address, identity.getFingerprint());
-            // Written first, so that an unwritable file lists no host whose key is lost.
-            createInvitation(files, network, RejoinFile.create(identity, standby, hosts, 1))
-                    .save(outputFile);
-            NodeFiles.Effect effect = files.submitRequest(
-                    store,
-                    network.asn(),
-                    SecretsRequest.addHosts(List.of(local, standby)),
-                    applied -> applied.hosts().contains(standby));
-            effect.printWarning(report);
-            report.printReport(
-                    new ChangeReport(
-                            Asn.toLong(network.asn()),
-                            address,
-                            standby.fingerprint(),
-                            effect.isInEffect(),
-                            effect.isReplicated()),
-                    "Added the standby at " + address + effect.describe() + "\nCopy " + outputFile
-                            + ", which is secret, to that machine and run there:"
-                            + "\n  hopproof standby join --input " + outputFile.getFileName() + " --directory DIR");
-        }
-    }
-
-    /** Returns the secrets that the network will have once the node has finished its queue. */
-    private static NetworkSecrets applyQueuedRequests(NodeFiles files, NodeStore store, StoredNetwork network)
-            throws IOException {
-        NetworkSecrets secrets = network.secrets();
-        for (SecretsRequest.Queued queued : store.loadRequests()) {
-            if (queued.asn() == network.asn() && !queued.isIncludedIn(network.secrets())) {
-                secrets = queued.request().applyTo(secrets, files.config().budget);
-            }
-        }
-        return secrets;
+            NetworkState updated = HostChanges.putAddress(
+                    HostChanges.addHost(standby).update().apply(state, context),
+                    standby.getFingerprint(),
+                    address.toString());
+            return localAddress == null ? updated : HostChanges.putAddress(updated, localHost, localAddress.toString());
+        });
     }
 
     private static Address parseHostAddress(String option, String text) {
         Address address = Address.parse(text);
         if (address.port() == 0 || NodeFiles.isWildcard(address)) {
-            throw new BadInputException(option + " " + text + " is no address that another host can connect to");
+            throw new BadInputException(option + " " + text + " does not name a machine and a port");
         }
         return address;
     }
 
-    private static HostRecord findLocalHost(NodeFiles files, NetworkSecrets secrets, @Nullable String addressText)
-            throws IOException {
-        Fingerprint fingerprint = files.loadFingerprint();
-        if (addressText != null) {
-            return new HostRecord(parseHostAddress("--local-address", addressText), fingerprint);
-        }
-        int position = secrets.findHostPosition(fingerprint);
-        if (position < 0) {
-            throw new BadInputException(
-                    "give --local-address, such as node.example.net:8475; it is required for the first standby");
-        }
-        return secrets.hosts().get(position);
-    }
 
-    private static Invitation createInvitation(NodeFiles files, StoredNetwork network, RejoinFile rejoin)
+    private static Invitation createInvitation(NodeFiles files, @Nullable NetworkState state, AccessFile key, Address address)
             throws IOException {
         Map<Access, String> credentials = new EnumMap<>(Access.class);
         for (Access access : Access.values()) {
             if (Files.exists(files.getProfileFile(access))) {
                 String credential =
                         ClientProfile.load(files.getProfileFile(access)).credential();
-                if (network.secrets().authenticate(credential) == access) {
+                if (state != null && States.authenticate(state, credential) == access) {
                     credentials.put(access, credential);
                 }
             }
         }
         return new Invitation(
                 Invitation.FORMAT_VERSION,
-                Asn.toLong(network.asn()),
-                rejoin,
+                key, address,
                 Json.TOML.writeValueAsString(files.config()),
                 Files.readString(files.getFederationFile()),
                 credentials);
@@ -176,27 +187,32 @@ public final class StandbyCommand {
         NodeConfig defaults = new NodeConfig();
         config.dataDirectory = defaults.dataDirectory;
         config.federationFile = defaults.federationFile;
-        config.replicationListen = null;
-        ListenOptions.replaceHostName(
-                config, invitation.rejoin().host().address().host());
+        config.keyDirectory = defaults.keyDirectory;
+        ListenOptions.replaceHostName(config, invitation.address().host());
         listenOptions.applyTo(config);
-        NodeFiles.checkUnused(directory, config);
+        // It is renamed last. Until then the node does not start, and the command can be repeated.
+        PendingFile accessFile = new PendingFile(directory.resolve(AccessFile.FILE_NAME));
+        if (!accessFile.exists() || Files.exists(accessFile.target())) {
+            NodeFiles.checkUnused(directory);
+        }
 
         DurableFiles.createSecretDirectory(directory);
+        AccessFile.createForHost(invitation.key().networks()).save(accessFile.getPath());
         DurableFiles.writePublic(
                 directory.resolve(config.federationFile),
                 invitation.federation().getBytes(UTF_8));
         Path configFile = directory.resolve(NodeFiles.CONFIG_NAME);
         config.save(configFile);
         NodeFiles files = NodeFiles.load(configFile);
-        invitation.rejoin().save(directory.resolve(RejoinFile.FILE_NAME));
-        invitation.rejoin().restoreHostKey(files.getHostKeyFile());
+        DurableFiles.createSecretDirectory(files.getDataDirectory());
+        replaceInvitationKey(files, invitation);
         for (Map.Entry<Access, String> credential : invitation.credentials().entrySet()) {
             files.createProfile(invitation.getAsn(), credential.getValue())
                     .save(files.getProfileFile(credential.getKey()));
         }
+        accessFile.commit();
         report.printReport(
-                new JoinReport(Asn.toLong(invitation.getAsn()), configFile.toString(), files.loadFingerprint()),
+ new JoinReport(Asn.toLong(invitation.getAsn()), configFile.toString(), files.loadIdentity().getFingerprint()),
                 String.join(
                         "\n",
                         "Created a standby of " + Asn.format(invitation.getAsn()) + " in " + directory + ". Next:",
@@ -206,42 +222,81 @@ public final class StandbyCommand {
                         "  4. Connect the routers to this host too."));
     }
 
+    /** Lists this host's own key, so that the invitation works only once. */
+    private static void replaceInvitationKey(NodeFiles files, Invitation invitation) throws IOException {
+        List<NetworkOrigin> origins = invitation.key().listOrigins();
+        Path keyFile = files.getHostFiles().getIdentityFile();
+        if (!Files.exists(keyFile)) {
+            Identity.generate().save(keyFile);
+        } else {
+            try (RecordSession session = RecordSession.open(files, files.loadIdentity(), origins)) {
+                if (session.findRecord(invitation.getAsn()) != null) {
+                    return;
+                }
+            }
+        }
+        Identity invited = invitation.key().deriveIdentity();
+        try (RecordSession session = RecordSession.open(files, invited, origins)) {
+            if (session.isDenied(invitation.getAsn())) {
+                throw new IOException("the log does not accept the invitation: it was used or removed, or "
+                        + Asn.format(invitation.getAsn()) + " was revoked; run 'hopproof standby add' again");
+            }
+            session.submitChange(
+                    invitation.getAsn(),
+                    HostChanges.replaceHost(invited.getFingerprint(), new WriterKey(files.loadIdentity())));
+        }
+    }
+
     @Command(name = "remove", description = "On a host that stays: removes another host, which then stops answering.")
     void removeStandby(
             @Mixin ConfigOption config,
-            @Option(names = "--as", paramLabel = "ASN", description = ASN_DESCRIPTION) @Nullable String asnText,
-            @Option(names = "--address", required = true, paramLabel = "HOST:PORT", description = "As in 'status'.")
-                    String addressText,
+            @Mixin NetworkOption network,
+            @ArgGroup(multiplicity = "1") HostArgument host,
             @Mixin ReportOptions report)
-            throws IOException, InterruptedException {
+            throws IOException {
         NodeFiles files = config.loadFiles();
-        Address address = Address.parse(addressText);
-        try (NodeStore store = files.openStore()) {
-            StoredNetwork network = NodeFiles.selectNetwork(store, asnText);
-            List<HostRecord> hosts = network.secrets().hosts();
-            HostRecord removed = hosts.stream()
-                    .filter(host -> host.address().equals(address))
-                    .findFirst()
-                    .orElseThrow(() -> new BadInputException("--address " + address + " is not one of the hosts "
-                            + hosts.stream().map(HostRecord::address).toList()));
-            if (removed.fingerprint().equals(files.loadFingerprint())) {
-                throw new BadInputException("--address " + address + " is this host; remove it on a host that stays");
+        NetworkOrigin origin = files.selectNetwork(network.asnText);
+        try (RecordSession session = RecordSession.openForNode(files, List.of(origin))) {
+            NetworkState state = session.readRecord(origin.asn());
+            Fingerprint removed = host.selectHost(state);
+            String address = HostChanges.findAddress(state, removed);
+            String name = Objects.requireNonNullElse(address, removed.toString());
+            if (removed.equals(files.loadIdentity().getFingerprint())) {
+                throw new BadInputException(name + " is this host; remove it on a host that stays");
             }
-            NodeFiles.Effect effect = files.submitRequest(
-                    store,
-                    network.asn(),
-                    SecretsRequest.removeHost(removed.fingerprint()),
-                    secrets -> !secrets.hosts().contains(removed));
-            effect.printWarning(report);
+            // The removed host's limits end, which can need an epoch.
+            session.submitChange(origin.asn(), HostChanges.removeHost(removed).withForce());
             report.printReport(
-                    new ChangeReport(
-                            Asn.toLong(network.asn()),
-                            address,
-                            removed.fingerprint(),
-                            effect.isInEffect(),
-                            effect.isReplicated()),
-                    "Removed the host at " + address + effect.describe()
-                            + "\nIts disk holds the network's keys: erase it, or rotate keys, credentials and tokens.");
+                    new ChangeReport(Asn.toLong(origin.asn()), address, removed, true, true),
+                    "Removed the host " + name
+                            + ".\nIts disk holds the network's keys: erase it, or rotate keys, credentials and tokens.");
+        }
+    }
+
+    @Command(
+            name = "import",
+            description = "On a stopped standby of 0.4.0 or earlier whose committer is lost: imports this host's data.")
+    void importData(@Mixin ConfigOption config, @Mixin NetworkOption network, @Mixin ReportOptions report)
+            throws IOException {
+        NodeFiles files = config.loadFiles();
+        try (DataDirectoryLock ignored = files.lockStoppedNode()) {
+            List<NetworkOrigin> imports = files.selectNetworks(network.asnText).stream()
+                    .filter(NetworkImport.class::isInstance)
+                    .<NetworkOrigin>map(origin -> ((NetworkImport) origin).withTakeover())
+                    .toList();
+            if (imports.isEmpty()) {
+                throw new BadInputException(files.getDataDirectory() + " holds no data of an earlier version to import");
+            }
+            try (RecordSession session = RecordSession.openAsHost(files, files.loadIdentity(), imports)) {
+                session.submitChanges(imports.stream().map(NetworkOrigin::asn).toList(), RecordSession.NO_CHANGE);
+            }
+            List<String> warnings = imports.stream()
+                    .flatMap(origin -> origin.listWarnings().stream())
+                    .toList();
+            report.printReport(
+                    new ImportReport(imports.size(), warnings),
+                    "Imported " + imports.size() + " network(s). Start the node, check the customers with"
+                            + " 'hopproof policy show', and remove the lost host with 'hopproof standby remove'.");
         }
     }
 }

@@ -19,14 +19,14 @@ import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
 
-/** The {@code policy show-stored} command. It reads only the store, so it works in every state of the node. */
+/** The {@code policy show-stored} command. It reads only files, so it works in every state of the node. */
 @Command(
         name = "show-stored",
-        description = "Prints the last policy in this node's store, which may be outdated, as a file for 'policy set'.")
+        description = "Prints the last policy that this node has stored, which may be outdated, as a file for 'policy set'.")
 public final class StoredPolicyCommand implements Callable<Integer> {
     /** {@code storedEpoch} is 0 for the policy of {@code init}. */
     private record Report(
-            long asn, int storedEpoch, boolean mayBeOutdated, long[] providers, long[] peers, long[] customers) {}
+            long asn, int storedEpoch, long storedVersion, boolean mayBeOutdated, long[] providers, long[] peers, long[] customers) {}
 
     @Spec
     private CommandSpec spec;
@@ -34,36 +34,38 @@ public final class StoredPolicyCommand implements Callable<Integer> {
     @Mixin
     private ConfigOption config;
 
-    @Option(names = "--as", paramLabel = "ASN", description = "The network, if the node runs several.")
-    private @Nullable String asnText;
+    @Mixin
+    private NetworkOption network;
 
     @Mixin
     private ReportOptions report;
 
     @Override
     public Integer call() throws IOException {
-        try (NodeStore store = config.loadFiles().openStore()) {
-            StoredNetwork network = NodeFiles.selectNetwork(store, asnText);
-            Policy policy = network.findLatestPolicy();
-            if (policy == null) {
-                throw new IOException("the store holds no policy of " + Asn.format(network.asn()));
-            }
-            List<StoredCommitment> rows = network.commitments();
-            int epoch = rows.isEmpty() ? 0 : rows.get(rows.size() - 1).epoch();
-            SecretOutput.restrictFile(spec.commandLine());
-            report.printReport(
-                    new Report(
-                            Asn.toLong(network.asn()),
-                            epoch,
-                            true,
-                            convertAsns(policy.providers()),
-                            convertAsns(policy.peers()),
-                            convertAsns(policy.customers())),
-                    "# This policy MAY BE OUTDATED. The store saved it for epoch " + epoch
-                            + ", and the log was not consulted."
-                            + "\n# It is secret. Check it, then apply it with 'hopproof policy set FILE'.\n"
-                            + PolicyFile.format(policy).strip());
+        NodeFiles files = config.loadFiles();
+        NetworkOrigin origin = files.selectNetwork(network.asnText);
+        NetworkState state = files.decryptRecords(
+                        files.loadIdentity(), List.of(origin), StateCache.readCiphertexts(files.getDataDirectory()))
+                .getOrDefault(origin.asn(), origin.findInitialRecord());
+        if (state == null || !state.hasPolicy()) {
+            throw new IOException("this node has stored no policy of " + Asn.format(origin.asn()));
         }
+        Policy policy = States.getPolicy(state);
+        int epoch = state.getCommitment().getEpoch();
+        SecretOutput.restrictFile(spec.commandLine());
+        report.printReport(
+                new Report(
+                        Asn.toLong(origin.asn()),
+                        epoch,
+                        state.getPolicy().getVersion(),
+                        true,
+                        convertAsns(policy.providers()),
+                        convertAsns(policy.peers()),
+                        convertAsns(policy.customers())),
+                "# This policy MAY BE OUTDATED. The node saved it for epoch " + epoch
+                        + ", and the log was not consulted."
+                        + "\n# It is secret. Check it, then apply it with 'hopproof policy set FILE'.\n"
+                        + PolicyFile.format(policy).strip());
         return ExitCode.OK;
     }
 

@@ -1,6 +1,5 @@
 package org.hopproof.cli.operator;
 
-import static org.assertj.core.api.Assertions.entry;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;

@@ -1,6 +1,5 @@
 package org.hopproof.http.api;
 
-import static org.assertj.core.api.Assertions.entry;
 
 import io.netty.handler.codec.http.HttpMethod;
 import java.io.IOException;

@@ -1,7 +1,6 @@
 package org.hopproof.http.api;
 
 import static java.util.Objects.requireNonNull;
-import static org.assertj.core.api.Assertions.entry;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;

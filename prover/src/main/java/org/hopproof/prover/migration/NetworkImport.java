@@ -128,6 +128,11 @@ public final class NetworkImport implements NetworkOrigin {
         NetworkState state = convertSecrets(network.secrets());
         List<OldCommitment> rows = network.commitments();
         Policy policy = rows.isEmpty() ? network.initialPolicy() : network.getEditedPolicy(rows.get(rows.size() - 1));
+        if (!rows.isEmpty()) {
+            state = state.toBuilder()
+                    .setCommitment(rows.get(rows.size() - 1).toCommitment())
+                    .build();
+        }
         return policy == null ? state : PolicyChanges.replacePolicy(state, policy, 0);
     }
 

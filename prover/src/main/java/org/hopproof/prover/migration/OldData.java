@@ -73,9 +73,13 @@ public final class OldData {
         DurableFiles.syncPath(dataDirectory);
     }
 
-    /** Moves the files to a new subdirectory, which it returns. The store goes first, so that it is never read without its ledger. */
-    public static Path moveAside(Path dataDirectory) throws IOException {
-        Path archive = Files.createTempDirectory(dataDirectory, ARCHIVE_PREFIX);
+    /** Moves the files to a new subdirectory. */
+    public static void moveAside(Path dataDirectory) throws IOException {
+        moveTo(dataDirectory, Files.createTempDirectory(dataDirectory, ARCHIVE_PREFIX));
+    }
+
+    /** The store goes first, so that it is never read without its ledger. */
+    public static void moveTo(Path dataDirectory, Path archive) throws IOException {
         for (String name : List.of(
                 OldHost.STORE_NAME,
                 OldHost.STORE_NAME + "-journal",
@@ -89,6 +93,5 @@ public final class OldData {
                 DurableFiles.syncPath(dataDirectory);
             }
         }
-        return archive;
-    }
+        }
 }

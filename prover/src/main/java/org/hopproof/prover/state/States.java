@@ -111,7 +111,8 @@ public final class States {
                 : getConfiguredLimits(state);
     }
 
-    static BudgetSettings getConfiguredLimits(NetworkState state) {
+    /** Returns the strictest limits of the hosts' configurations. */
+    public static BudgetSettings getConfiguredLimits(NetworkState state) {
         return state.getWritersList().stream()
                 .filter(Writer::hasConfiguredLimits)
                 .map(writer -> toSettings(writer.getConfiguredLimits()))

@@ -1,0 +1,117 @@
+package org.hopproof.cli.member;
+
+/** Makes a stopped host the only host of its networks, with one write each. The caller holds the node's lock. */
+record HostMove(NodeFiles files, List<RecoveryKey> recoveryKeys, ReportOptions report) {
+    /** Keeps the host key. */
+    void moveNetworks(List<NetworkOrigin> origins) throws IOException {
+        Identity key = files.loadIdentity();
+        Set<Integer> remaining = collectAsns(origins);
+        moveWithHostKey(key, origins, key, remaining);
+        moveWithRecoveryKeys(key, remaining);
+        checkMoved(remaining);
+    }
+
+    /**
+     * Moves the networks to a new host key, which also stops every copy of this host. A host that still runs some of its
+     * networks leaves alone those that have left it. Returns the number of moved networks.
+     */
+    int replaceHostKey() throws IOException {
+        Identity oldKey = loadIntactKey();
+        PendingFile keyFile = new PendingFile(files.getHostFiles().getIdentityFile());
+        boolean isRepeated = keyFile.exists();
+        Identity newKey = isRepeated ? Identity.load(keyFile.getPath()) : Identity.generate();
+        List<NetworkOrigin> origins =
+                files.selectNetworks(Objects.requireNonNullElse(oldKey, newKey).getFingerprint(), null);
+        Set<Integer> remaining = collectAsns(origins);
+        newKey.save(keyFile.getPath());
+        if (oldKey != null) {
+            moveWithHostKey(oldKey, origins, newKey, remaining);
+        }
+        if (isRepeated && !remaining.isEmpty()) {
+            try (RecordSession session = RecordSession.open(files, newKey, origins)) {
+                remaining.removeIf(asn -> session.findRecord(asn) != null);
+            }
+        }
+        if (oldKey == null || remaining.size() == origins.size()) {
+            moveWithRecoveryKeys(newKey, remaining);
+        }
+        if (remaining.size() == origins.size()) {
+            checkMoved(remaining);
+        }
+        remaining.forEach(asn -> report.printProgress(Asn.format(asn) + " has left this host or is not admitted;"
+                + " 'hopproof move --as " + Asn.toLong(asn) + "' with its recovery key takes it over."));
+        commitKey(keyFile);
+        return origins.size() - remaining.size();
+    }
+
+    /** Writes the node's addresses and host key into its profiles. */
+    void updateProfiles() throws IOException {
+        for (Access access : Access.values()) {
+            Path file = files.getProfileFile(access);
+            if (Files.exists(file)) {
+                files.updateProfile(file);
+                report.printProgress("Updated " + file);
+            }
+        }
+    }
+
+    /** Returns null if the host key is missing or damaged, which a move with the recovery key repairs. */
+    private @Nullable Identity loadIntactKey() throws IOException {
+        try {
+            return files.loadIdentity();
+        } catch (BadInputException e) {
+            report.printProgress("warning: " + e.getMessage());
+            return null;
+        }
+    }
+
+    private void commitKey(PendingFile keyFile) throws IOException {
+        Path earlierKeyFile = files.getDataDirectory().resolve(HostFiles.IDENTITY_FILE_NAME);
+        if (!earlierKeyFile.equals(keyFile.target())) {
+            // Version 0.4.0 kept the replaced key there.
+            Files.deleteIfExists(earlierKeyFile);
+        }
+        keyFile.commit();
+    }
+
+    /** Removes the moved networks from {@code remaining}. */
+    private void moveWithHostKey(Identity key, List<NetworkOrigin> origins, Identity target, Set<Integer> remaining)
+            throws IOException {
+        List<NetworkOrigin> importable = origins.stream()
+                .map(origin -> origin instanceof NetworkImport old ? old.withTakeover() : origin)
+                .toList();
+        try (RecordSession session = RecordSession.openAsHost(files, key, importable)) {
+            List<Integer> hosted =
+                    remaining.stream().filter(asn -> !session.isDenied(asn)).toList();
+            session.submitChanges(hosted, createChange(target));
+            hosted.forEach(remaining::remove);
+        }
+    }
+
+    private void moveWithRecoveryKeys(Identity target, Set<Integer> remaining) throws IOException {
+        for (RecoveryKey key : recoveryKeys) {
+            key.submitChanges(files, remaining, records -> createChange(target))
+                    .forEach(state -> remaining.remove(state.getAsn()));
+        }
+    }
+
+    /** The limits of the dropped hosts end, which can need an epoch. */
+    static Change createChange(Identity target) {
+        return HostChanges.moveNetwork(new WriterKey(target)).withForce();
+    }
+
+    private static Set<Integer> collectAsns(List<NetworkOrigin> origins) {
+        return origins.stream().map(NetworkOrigin::asn).collect(Collectors.toCollection(TreeSet::new));
+    }
+
+    private static void checkMoved(Set<Integer> remaining) throws IOException {
+        if (!remaining.isEmpty()) {
+            throw new IOException(describeRefusal(remaining.iterator().next()));
+        }
+    }
+
+    static String describeRefusal(int asn) {
+        return "the log accepts none of the keys at hand for " + Asn.format(asn)
+                + "; give its current recovery key with --recovery-key, or have the network admitted";
+    }
+}

@@ -1,0 +1,324 @@
+package org.hopproof.cli.member;
+
+/**
+ * Makes a stopped node a host of the networks of one {@link RestoreSource}. The caller holds the node's lock.
+ *
+ * <p>No file of a node holds state that the log lacks, and each step adds what is missing. So an interrupted restore needs
+ * no undoing, and can be repeated.
+ */
+final class HostRestore {
+    private final Path configFile;
+    private final NodeFiles files;
+    private final HostFiles hostFiles;
+    private final RestoreSource source;
+    private final boolean isReplacing;
+    private final List<String> warnings = new ArrayList<>();
+
+    /** By ASN, those that the log has shown. */
+    private final Map<Integer, NetworkState> records = new HashMap<>();
+
+    private @Nullable Path archiveDirectory;
+    private Identity hostKey;
+    private boolean isKeySaved;
+
+    /** Checks the node's files. With {@code isReplacing} it sets aside those that are unreadable or in the way. */
+    HostRestore(Path configFile, NodeFiles files, RestoreSource source, boolean isReplacing) throws IOException {
+        this.configFile = configFile;
+        this.files = files;
+        this.source = source;
+        this.isReplacing = isReplacing;
+        hostFiles = files.getHostFiles();
+        Path earlierKeyFile = files.getDataDirectory().resolve(HostFiles.IDENTITY_FILE_NAME);
+        isKeySaved = readIntact(hostFiles.getIdentityFile(), Identity::load) != null
+                || readIntact(earlierKeyFile, Identity::load) != null;
+        hostKey = isKeySaved
+                ? files.loadIdentity()
+                : Objects.requireNonNullElseGet(source.hostKey(), Identity::generate);
+    }
+
+    List<String> getWarnings() {
+        return warnings;
+    }
+
+    @Nullable
+    Path findArchiveDirectory() {
+        return archiveDirectory;
+    }
+
+    /** Returns whether another machine may have this host's key. */
+    boolean hasSavedHostKey() {
+        return source.hostKey() != null && source.hostKey().getFingerprint().equals(hostKey.getFingerprint());
+    }
+
+    /** @param isMove whether a network that must list this host drops its others */
+    void restoreNetworks(List<RecoveryKey> recoveryKeys, boolean isMove) throws IOException {
+        Set<Integer> asns = source.getAsns();
+        List<AccessFile.Network> otherEntries = readOtherEntries();
+        boolean isShared = checkOldData() || !otherEntries.isEmpty();
+        writeMissingFile(files.getFederationFile(), source.files().get("federation"));
+        Map<Integer, StateStatus> denials = readRecords(isMove);
+        Set<Integer> unlisted = new TreeSet<>(denials.keySet());
+        for (RecoveryKey key : recoveryKeys) {
+            for (NetworkState state :
+                    key.submitChanges(files, unlisted, found -> prepareListing(found, isShared, isMove))) {
+                unlisted.remove(state.getAsn());
+                records.put(state.getAsn(), state);
+            }
+        }
+        for (int asn : unlisted) {
+            // A network that is not admitted, or revoked, needs its files to be admitted.
+            boolean mayBeAdmitted = denials.get(asn) != StateStatus.REMOVED && (hasSavedHostKey() || hasFirstRecord());
+            if (unlisted.size() == asns.size() && !mayBeAdmitted) {
+                throw new IOException(HostMove.describeRefusal(asn));
+            }
+            warnings.add("This host cannot run " + Asn.format(asn) + " yet: " + HostMove.describeRefusal(asn) + ".");
+        }
+        if (!isShared || source.oldBackup() != null) {
+            tightenLimits(records.values());
+        }
+        saveHostKey();
+        restoreState();
+        restoreSettingFiles();
+        AccessFile.createForHost(Stream.concat(otherEntries.stream(), source.entries().stream())
+                        .toList())
+                .withoutFirstRecords(records::containsKey)
+                .save(hostFiles.getAccessFile());
+    }
+
+    private boolean hasFirstRecord() {
+        return source.origins().stream().anyMatch(origin -> origin.findInitialRecord() != null);
+    }
+
+    @FunctionalInterface
+    private interface FileLoader<T> {
+        T load(Path file) throws IOException;
+    }
+
+    /** Returns null if {@code file} is missing, or was unreadable and is now set aside. */
+    private <T> @Nullable T readIntact(Path file, FileLoader<T> loader) throws IOException {
+        try {
+            return Files.exists(file) ? loader.load(file) : null;
+        } catch (IOException | BadInputException e) {
+            checkReplacing(String.valueOf(e.getMessage()));
+            archiveFile(file);
+            return null;
+        }
+    }
+
+    private void checkReplacing(String cause) {
+        if (!isReplacing) {
+            throw new BadInputException(cause + "; give --replace to restore anyway");
+        }
+    }
+
+    private Path createArchiveDirectory() throws IOException {
+        if (archiveDirectory == null) {
+            archiveDirectory = Files.createTempDirectory(files.getDataDirectory(), "replaced-");
+        }
+        return archiveDirectory;
+    }
+
+    private void archiveFile(Path file) throws IOException {
+        Files.move(file, createArchiveDirectory().resolve(file.getFileName()), StandardCopyOption.REPLACE_EXISTING);
+    }
+
+    private void copyToArchive(Path file) throws IOException {
+        DurableFiles.writeSecret(createArchiveDirectory().resolve(file.getFileName()), Files.readAllBytes(file));
+    }
+
+    /** Returns the access file's entries for the networks that the source lacks. */
+    private List<AccessFile.Network> readOtherEntries() throws IOException {
+        AccessFile present = readIntact(hostFiles.getAccessFile(), AccessFile::load);
+        Map<Long, AccessFile.Network> restored =
+                source.entries().stream().collect(Collectors.toMap(AccessFile.Network::asn, entry -> entry));
+        List<AccessFile.Network> others = new ArrayList<>();
+        for (AccessFile.Network entry : present == null ? List.<AccessFile.Network>of() : present.networks()) {
+            AccessFile.Network replacement = restored.get(entry.asn());
+            if (replacement == null) {
+                others.add(entry);
+            } else if (!Arrays.equals(replacement.presharedKey(), entry.presharedKey())) {
+                checkReplacing(hostFiles.getAccessFile() + " already holds AS" + entry.asn() + ", with other keys");
+                copyToArchive(hostFiles.getAccessFile());
+            }
+        }
+        return others;
+    }
+
+    /** The data of an earlier version is state that only this disk may have. Returns whether it has other networks. */
+    private boolean checkOldData() throws IOException {
+        Path dataDirectory = files.getDataDirectory();
+        Set<Integer> oldAsns;
+        try {
+            oldAsns = OldData.listImports(dataDirectory, hostKey.getFingerprint(), files.config().budget).stream()
+                    .map(NetworkImport::asn)
+                    .collect(Collectors.toSet());
+        } catch (IOException | BadInputException e) {
+            checkReplacing(String.valueOf(e.getMessage()));
+            OldData.moveTo(dataDirectory, createArchiveDirectory());
+            warnings.add("The previous store is unreadable, so the node lacks any other network that it held.");
+            return false;
+        }
+        BackupFile oldBackup = source.oldBackup();
+        if (oldBackup != null
+                && !Collections.disjoint(oldAsns, source.getAsns())
+                && !OldData.hasBackup(dataDirectory, oldBackup)) {
+            checkReplacing(dataDirectory + " already holds a network of the backup, possibly newer");
+        }
+        return !source.getAsns().containsAll(oldAsns);
+    }
+
+    /** Reads the records that list the host key, and returns the status of each network that the log denies it. */
+    private Map<Integer, StateStatus> readRecords(boolean needsLog) throws IOException {
+        Identity savedKey = source.hostKey();
+        Collection<NetworkState> savedRecords = savedKey == null
+                ? List.of()
+                : files.decryptRecords(savedKey, source.origins(), source.cachedRecords())
+                        .values();
+        Map<Integer, StateStatus> denials = new HashMap<>();
+        try (RecordSession session = RecordSession.open(files, hostKey, source.origins(), savedRecords)) {
+            for (int asn : source.getAsns()) {
+                NetworkState state = session.findRecord(asn);
+                if (state != null) {
+                    records.put(asn, state);
+                } else if (session.isDenied(asn)) {
+                    denials.put(asn, session.getView(asn).status());
+                }
+            }
+        } catch (RecordSession.LogUnavailableException e) {
+            if (needsLog || !hasSavedHostKey()) {
+                throw e;
+            }
+            warnings.add("The log is unavailable, so it is unknown whether the networks still list this host.");
+        }
+        return denials;
+    }
+
+    private Change prepareListing(List<NetworkState> found, boolean isShared, boolean isMove) throws IOException {
+        if (!isKeySaved && hasSavedHostKey() && records.isEmpty()) {
+            // The operator has removed that key, perhaps because it was stolen.
+            hostKey = Identity.generate();
+        }
+        saveHostKey();
+        if (!isShared) {
+            tightenLimits(found);
+        }
+        Change listing = isMove ? HostMove.createChange(hostKey) : HostChanges.addHost(new WriterKey(hostKey));
+        if (!isMove && found.stream().anyMatch(state -> States.listHosts(state).size() == Directory.SLOT_COUNT)) {
+            throw new BadInputException("the network has the limit of " + Directory.SLOT_COUNT
+                    + " hosts; give --move to drop them, or run 'hopproof standby remove' on one that stays");
+        }
+        if (!isMove) {
+            warnings.add("The earlier hosts are still listed. If they are lost, run 'hopproof move'.");
+        }
+        return isShared ? keepLimits(found).andThen(listing).withForce() : listing;
+    }
+
+    /** A network that joins a host with other networks takes its own limits along, as an override. */
+    private Change keepLimits(List<NetworkState> found) {
+        Predicate<NetworkState> needsOverride = state -> !state.getBudget().hasLimitsOverride()
+                && !States.getLimits(state).equals(files.config().budget);
+        found.stream()
+                .filter(needsOverride)
+                .forEach(state -> warnings.add(Asn.format(state.getAsn())
+                        + " keeps its limits, which differ from [budget] here; 'hopproof budget set --from-config' ends that."));
+        return Change.of((state, context) -> needsOverride.test(state)
+                ? AccessChanges.setLimits(States.getLimits(state)).update().apply(state, context)
+                : state);
+    }
+
+    /** The node writes its {@code [budget]} table into the records, so an old or default one would loosen their limits. */
+    private void tightenLimits(Collection<NetworkState> known) throws IOException {
+        NodeConfig config = files.config();
+        BudgetSettings stricter = (known.isEmpty()
+                        ? Stream.ofNullable(source.limits())
+                        : known.stream().map(States::getConfiguredLimits))
+                .reduce(config.budget, BudgetSettings::selectStricter);
+        if (!stricter.equals(config.budget)) {
+            copyToArchive(configFile);
+            config.saveBudget(configFile, stricter);
+            warnings.add("[budget] in " + configFile + " now has the stricter of its limits and the network's.");
+        }
+    }
+
+    private void saveHostKey() throws IOException {
+        if (!isKeySaved) {
+            DurableFiles.createSecretDirectory(hostFiles.keyDirectory());
+            hostKey.save(hostFiles.getIdentityFile());
+            isKeySaved = true;
+        }
+    }
+
+    /** Leaves for the node what the log may lack: an earlier version's state, or the cached records. */
+    private void restoreState() throws IOException {
+        Path dataDirectory = files.getDataDirectory();
+        BackupFile oldBackup = source.oldBackup();
+        if (oldBackup != null
+                && !records.keySet().containsAll(source.getAsns())
+                && !OldData.hasBackup(dataDirectory, oldBackup)) {
+            OldData.addBackup(dataDirectory, oldBackup);
+        }
+        if (hasSavedHostKey() && !source.cachedRecords().isEmpty()) {
+            try (StateCache cache = StateCache.open(dataDirectory, Clock.SYSTEM)) {
+                Map<Integer, byte[]> missing = new HashMap<>(source.cachedRecords());
+                missing.keySet()
+                        .removeAll(StateCache.readCiphertexts(dataDirectory).keySet());
+                cache.saveRecords(missing);
+            }
+        }
+    }
+
+    private void restoreSettingFiles() throws IOException {
+        Path admissionFile = hostFiles.getAdmissionFile();
+        writeMissingFile(admissionFile, source.files().get("admission"));
+        NetworkState initialRecord = source.origins().get(0).findInitialRecord();
+        if (source.origins().size() == 1 && initialRecord != null && !Files.exists(admissionFile)) {
+            States.getKeys(initialRecord).createAdmission(initialRecord.getAsn()).save(admissionFile);
+        }
+        for (Access access : Access.values()) {
+            restoreProfile(access);
+        }
+    }
+
+    private void restoreProfile(Access access) throws IOException {
+        Path file = files.getProfileFile(access);
+        byte[] saved = source.files().get(Labels.format(access));
+        ClientProfile present = readIntact(file, ClientProfile::load);
+        if (isReplacing && saved != null && present != null && source.getAsns().contains(present.asn())
+                && !isAccepted(present, access)) {
+            archiveFile(file);
+        }
+        boolean isWritten = writeMissingFile(file, saved);
+        String remedy = "; 'hopproof rotate credential " + Labels.format(access) + "' writes a new one.";
+        if (!Files.exists(file)) {
+            warnings.add(file + " is missing" + remedy);
+            return;
+        }
+        ClientProfile profile = ClientProfile.load(file);
+        boolean hasSavedConfig =
+                Arrays.equals(Files.readAllBytes(configFile), source.files().get(Backup.CONFIG_ROLE));
+        if (!profile.hostFingerprint().equals(hostKey.getFingerprint())) {
+            warnings.add("Copies of " + file + " need host_fingerprint = \"" + hostKey.getFingerprint() + "\".");
+            files.updateProfile(file);
+        } else if (isWritten && !hasSavedConfig) {
+            files.updateProfile(file);
+        }
+        if (records.containsKey(profile.asn()) && !isAccepted(profile, access)) {
+            warnings.add("The credential in " + file + " has been replaced" + remedy);
+        }
+    }
+
+    private boolean isAccepted(ClientProfile profile, Access access) {
+        NetworkState state = records.get(profile.asn());
+        return state != null && States.authenticate(state, profile.credential()) == access;
+    }
+
+    /** Returns whether it wrote {@code file}. */
+    static boolean writeMissingFile(Path file, byte @Nullable [] content) throws IOException {
+        if (content == null || Files.exists(file)) {
+            return false;
+        }
+        DurableFiles.createSecretDirectory(requireNonNull(file.toAbsolutePath().getParent()));
+        DurableFiles.writeSecret(file, content);
+        return true;
+    }
+}

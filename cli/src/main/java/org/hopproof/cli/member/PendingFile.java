@@ -1,0 +1,26 @@
+package org.hopproof.cli.member;
+
+/**
+ * The next content of {@code target}, in a hidden file beside it. A command saves a new secret here before its write to the
+ * log, and renames it afterwards. So the log never lists a secret that no disk has, and {@code target} never holds one that
+ * the log lacks.
+ */
+record PendingFile(Path target) {
+    Path getPath() {
+        return target.resolveSibling("." + target.getFileName() + ".pending");
+    }
+
+    /** Returns whether an interrupted command has left the file. */
+    boolean exists() {
+        return Files.exists(getPath());
+    }
+
+    void commit() throws IOException {
+        Files.move(getPath(), target, StandardCopyOption.ATOMIC_MOVE);
+        DurableFiles.syncPath(requireNonNull(target.toAbsolutePath().getParent()));
+    }
+
+    void discard() throws IOException {
+        Files.deleteIfExists(getPath());
+    }
+}

@@ -1,0 +1,48 @@
+package org.hopproof.cli.member;
+
+/** The {@code recovery-key} commands. */
+@Command(name = "recovery-key", description = "Manages the key that restores a network after the loss of all its hosts.")
+public final class RecoveryKeyCommand {
+    private record Report(String output, int networkCount, Fingerprint fingerprint) {}
+
+    @Command(name = "create", description = "Writes a new recovery key. The previous one stops working.")
+    void createKey(
+            @Mixin ConfigOption config,
+            @Option(names = "--as", paramLabel = "ASN", description = "Only for this network. Default: all of the node.")
+                    @Nullable
+                    String asnText,
+            @Option(
+                            names = "--output",
+                            paramLabel = "FILE",
+                            description = "The file to write. Default: " + AccessFile.RECOVERY_KEY_NAME
+                                    + " beside the configuration.")
+                    @Nullable
+                    Path outputFile,
+            @Mixin ReportOptions report)
+            throws IOException {
+        NodeFiles files = config.loadFiles();
+        PendingFile file = new PendingFile(outputFile == null ? files.getRecoveryKeyFile() : outputFile);
+        if (Files.exists(file.target())) {
+            throw new BadInputException(file.target() + " already exists; move it away, or name another --output");
+        }
+        List<NetworkOrigin> origins = files.selectNetworks(asnText);
+        try (RecordSession session = RecordSession.openForNode(files, origins)) {
+            List<NetworkOrigin> hosted = origins.stream()
+                    .filter(origin -> !session.isDenied(origin.asn()))
+                    .toList();
+            // If the host runs none, the write fails with the cause.
+            List<NetworkOrigin> selected = hosted.isEmpty() ? origins : hosted;
+            AccessFile key = AccessFile.generateKey(selected);
+            WriterKey writer = new WriterKey(key.deriveIdentity());
+            key.save(file.getPath());
+            session.submitChanges(
+                    selected.stream().map(NetworkOrigin::asn).toList(), HostChanges.setRecoveryKey(writer));
+            file.commit();
+            report.printReport(
+                    new Report(file.target().toString(), selected.size(), writer.getFingerprint()),
+                    "Wrote the recovery key of " + selected.size() + " network(s) to " + file.target()
+                            + ". Move it off this machine: it is not encrypted, and gives full control."
+                            + "\nEarlier recovery keys no longer work, also those inside backups.");
+        }
+    }
+}

@@ -1,0 +1,23 @@
+package org.hopproof.cli.member;
+
+/** Selects the recovery key. */
+final class RecoveryKeyOption {
+    @Option(
+            names = "--recovery-key",
+            paramLabel = "FILE",
+            description = "The recovery key. Default: " + AccessFile.RECOVERY_KEY_NAME
+                    + " beside the configuration, if it is still there.")
+    private @Nullable Path file;
+
+    boolean isGiven() {
+        return file != null;
+    }
+
+    @Nullable
+    AccessFile findKey(NodeFiles files) throws IOException {
+        if (file != null) {
+            return RecoveryKey.loadFile(file);
+        }
+        return Files.exists(files.getRecoveryKeyFile()) ? RecoveryKey.loadFile(files.getRecoveryKeyFile()) : null;
+    }
+}
