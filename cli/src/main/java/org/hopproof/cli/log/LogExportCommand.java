@@ -10,7 +10,6 @@ import org.hopproof.log.client.RemoteLogClient;
 import org.hopproof.log.directory.ChainHead;
 import org.hopproof.log.directory.Federation;
 import org.hopproof.net.Environment;
-import org.hopproof.net.Identity;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;

@@ -1,5 +1,13 @@
 package org.hopproof.cli.member;
 
+import java.io.IOException;
+import java.util.Map;
+import org.hopproof.net.Json;
+import org.hopproof.prover.budget.BudgetSettings;
+import org.hopproof.prover.state.AccessFile;
+import org.hopproof.prover.store.BackupFile;
+import org.jspecify.annotations.Nullable;
+
 /**
  * The content of a {@link BackupFile} of format 5. The log has the networks' state, so no change of that outdates it.
  *

@@ -1,5 +1,25 @@
 package org.hopproof.cli.member;
 
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+import org.hopproof.core.BadInputException;
+import org.hopproof.core.path.Asn;
+import org.hopproof.net.Identity;
+import org.hopproof.prover.HostFiles;
+import org.hopproof.prover.migration.NetworkImport;
+import org.hopproof.prover.state.Change;
+import org.hopproof.prover.state.HostChanges;
+import org.hopproof.prover.state.NetworkOrigin;
+import org.hopproof.prover.state.WriterKey;
+import org.hopproof.prover.store.Access;
+import org.jspecify.annotations.Nullable;
+
 /** Makes a stopped host the only host of its networks, with one write each. The caller holds the node's lock. */
 record HostMove(NodeFiles files, List<RecoveryKey> recoveryKeys, ReportOptions report) {
     /** Keeps the host key. */

@@ -1,5 +1,50 @@
 package org.hopproof.cli.member;
 
+import static java.util.Objects.requireNonNull;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.hopproof.core.BadInputException;
+import org.hopproof.core.Labels;
+import org.hopproof.core.path.Asn;
+import org.hopproof.daemon.NodeConfig;
+import org.hopproof.gateway.client.ClientProfile;
+import org.hopproof.log.directory.Directory;
+import org.hopproof.net.Clock;
+import org.hopproof.net.DurableFiles;
+import org.hopproof.net.Identity;
+import org.hopproof.prover.HostFiles;
+import org.hopproof.prover.budget.BudgetSettings;
+import org.hopproof.prover.migration.NetworkImport;
+import org.hopproof.prover.migration.OldData;
+import org.hopproof.prover.state.AccessChanges;
+import org.hopproof.prover.state.AccessFile;
+import org.hopproof.prover.state.Change;
+import org.hopproof.prover.state.HostChanges;
+import org.hopproof.prover.state.StateCache;
+import org.hopproof.prover.state.StateStatus;
+import org.hopproof.prover.state.States;
+import org.hopproof.prover.state.WriterKey;
+import org.hopproof.prover.state.proto.NetworkState;
+import org.hopproof.prover.store.Access;
+import org.hopproof.prover.store.BackupFile;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Makes a stopped node a host of the networks of one {@link RestoreSource}. The caller holds the node's lock.
  *

@@ -1,5 +1,6 @@
 package org.hopproof.cli.member;
 
+import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.core.JacksonException;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -7,10 +8,11 @@ import java.util.Map;
 import org.hopproof.core.BadInputException;
 import org.hopproof.core.path.Asn;
 import org.hopproof.daemon.NodeConfig;
+import org.hopproof.net.Address;
 import org.hopproof.net.Binary;
 import org.hopproof.net.DurableFiles;
 import org.hopproof.net.Json;
-import org.hopproof.prover.replication.RejoinFile;
+import org.hopproof.prover.state.AccessFile;
 import org.hopproof.prover.store.Access;
 
 /**

@@ -1,24 +1,10 @@
 package org.hopproof.cli.member;
 
 import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.Set;
 import java.util.concurrent.Callable;
-import org.hopproof.core.BadInputException;
-import org.hopproof.core.path.Asn;
-import org.hopproof.gateway.client.ClientProfile;
-import org.hopproof.log.directory.Directory;
+import java.util.stream.Stream;
 import org.hopproof.net.Fingerprint;
-import org.hopproof.net.Identity;
-import org.hopproof.prover.replication.MoveFile;
-import org.hopproof.prover.replication.RejoinFile;
-import org.hopproof.prover.store.Access;
 import org.hopproof.prover.store.DataDirectoryLock;
-import org.hopproof.prover.store.NodeStore;
-import org.hopproof.prover.store.StoredNetwork;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;

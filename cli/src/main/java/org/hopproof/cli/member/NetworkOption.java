@@ -1,5 +1,7 @@
 package org.hopproof.cli.member;
 
+import org.jspecify.annotations.Nullable;
+
 /** Selects one of a node's networks. */
 final class NetworkOption {
     @Option(names = "--as", paramLabel = "ASN", description = "The network, if the node runs several.")

@@ -1,5 +1,35 @@
 package org.hopproof.cli.member;
 
+import static java.util.Objects.requireNonNull;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import org.hopproof.core.BadInputException;
+import org.hopproof.core.Labels;
+import org.hopproof.core.path.Asn;
+import org.hopproof.daemon.NodeConfig;
+import org.hopproof.gateway.client.ClientProfile;
+import org.hopproof.log.directory.Federation;
+import org.hopproof.net.Address;
+import org.hopproof.net.DurableFiles;
+import org.hopproof.net.Fingerprint;
+import org.hopproof.net.Identity;
+import org.hopproof.prover.HostFiles;
+import org.hopproof.prover.migration.OldHost;
+import org.hopproof.prover.state.AccessFile;
+import org.hopproof.prover.state.NetworkOrigin;
+import org.hopproof.prover.state.StateCache;
+import org.hopproof.prover.state.StateCipher;
+import org.hopproof.prover.state.WriterKey;
+import org.hopproof.prover.state.proto.NetworkState;
+import org.hopproof.prover.store.Access;
+import org.hopproof.prover.store.DataDirectoryLock;
+import org.jspecify.annotations.Nullable;
+
 /** The files of a node on this machine, found through its configuration. */
 record NodeFiles(NodeConfig config) {
     static final String CONFIG_NAME = "node.toml";

@@ -1,5 +1,13 @@
 package org.hopproof.cli.member;
 
+import static java.util.Objects.requireNonNull;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import org.hopproof.net.DurableFiles;
+
 /**
  * The next content of {@code target}, in a hidden file beside it. A command saves a new secret here before its write to the
  * log, and renames it afterwards. So the log never lists a secret that no disk has, and {@code target} never holds one that

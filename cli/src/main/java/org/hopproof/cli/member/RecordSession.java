@@ -1,5 +1,44 @@
 package org.hopproof.cli.member;
 
+import static java.util.Objects.requireNonNull;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.security.SecureRandom;
+import java.util.ArrayDeque;
+import java.util.Collection;
+import java.util.Deque;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ForkJoinPool;
+import java.util.stream.Stream;
+import org.hopproof.core.BadInputException;
+import org.hopproof.log.client.RemoteLogClient;
+import org.hopproof.log.directory.Federation;
+import org.hopproof.log.directory.NetworkKeys;
+import org.hopproof.net.Clock;
+import org.hopproof.net.Environment;
+import org.hopproof.net.Identity;
+import org.hopproof.net.rpc.RpcException;
+import org.hopproof.prover.TreeScheme;
+import org.hopproof.prover.migration.NetworkImport;
+import org.hopproof.prover.state.Change;
+import org.hopproof.prover.state.ChangeFailedException;
+import org.hopproof.prover.state.LocalWriter;
+import org.hopproof.prover.state.NetworkOrigin;
+import org.hopproof.prover.state.StateCache;
+import org.hopproof.prover.state.StateDriver;
+import org.hopproof.prover.state.StateStatus;
+import org.hopproof.prover.state.StateView;
+import org.hopproof.prover.state.States;
+import org.hopproof.prover.state.WriterKey;
+import org.hopproof.prover.state.proto.NetworkState;
+import org.hopproof.prover.store.DataDirectoryLock;
+import org.jspecify.annotations.Nullable;
+
 /** A command's access to the records of some networks, with one key. It has synced with the log once it is open. */
 final class RecordSession implements Closeable {
     /** Its acknowledgement shows that the record exists, and lists the session's key. */

@@ -1,5 +1,17 @@
 package org.hopproof.cli.member;
 
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.hopproof.core.BadInputException;
+import org.hopproof.net.Identity;
+import org.hopproof.prover.state.AccessFile;
+import org.hopproof.prover.state.Change;
+import org.hopproof.prover.state.NetworkOrigin;
+import org.hopproof.prover.state.proto.NetworkState;
+
 /** A key that the records of {@code origins} may list, and with which a command can list a new host. */
 record RecoveryKey(Identity identity, List<NetworkOrigin> origins) {
     static RecoveryKey of(AccessFile file) {

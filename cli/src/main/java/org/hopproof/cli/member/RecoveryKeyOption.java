@@ -1,5 +1,11 @@
 package org.hopproof.cli.member;
 
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.hopproof.prover.state.AccessFile;
+import org.jspecify.annotations.Nullable;
+
 /** Selects the recovery key. */
 final class RecoveryKeyOption {
     @Option(

@@ -1,5 +1,27 @@
 package org.hopproof.cli.member;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.hopproof.core.BadInputException;
+import org.hopproof.net.Identity;
+import org.hopproof.prover.budget.BudgetSettings;
+import org.hopproof.prover.migration.NetworkImport;
+import org.hopproof.prover.migration.OldBackup;
+import org.hopproof.prover.state.AccessFile;
+import org.hopproof.prover.state.NetworkOrigin;
+import org.hopproof.prover.state.WriterKey;
+import org.hopproof.prover.store.BackupFile;
+import org.jspecify.annotations.Nullable;
+
 /**
  * The input of {@code restore}: a backup of any format, or a recovery key. {@link Backup} describes the fields.
  *

@@ -8,15 +8,14 @@ import org.hopproof.cli.SecretOutput;
 import org.hopproof.core.path.Asn;
 import org.hopproof.core.policy.Policy;
 import org.hopproof.formats.text.PolicyFile;
-import org.hopproof.prover.store.NodeStore;
-import org.hopproof.prover.store.StoredCommitment;
-import org.hopproof.prover.store.StoredNetwork;
-import org.jspecify.annotations.Nullable;
+import org.hopproof.prover.state.NetworkOrigin;
+import org.hopproof.prover.state.StateCache;
+import org.hopproof.prover.state.States;
+import org.hopproof.prover.state.proto.NetworkState;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
-import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
 
 /** The {@code policy show-stored} command. It reads only files, so it works in every state of the node. */

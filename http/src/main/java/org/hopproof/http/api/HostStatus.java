@@ -18,7 +18,6 @@ import org.hopproof.node.Host;
 import org.hopproof.node.HostStatistics;
 import org.hopproof.node.Node;
 import org.hopproof.prover.ProverStatus;
-import org.hopproof.prover.budget.BudgetGroup;
 import org.hopproof.prover.budget.BudgetReport;
 import org.hopproof.transport.TransportStatus;
 import org.jspecify.annotations.Nullable;
@@ -72,7 +71,7 @@ public record HostStatus(
                 directory.getMemberCount(),
                 directory.getHostCount());
         List<String> problems = findProblems(host, stalledLoopCount);
-        BudgetGroup budgets = host.findBudgets();
+        
         AspaStatus aspa = services.aspa().get();
         LeakStatus leaks = services.leaks().getStatus();
         Optional<String> cacheFailure = host.getProvers().findCacheFailure();
@@ -94,7 +93,7 @@ public record HostStatus(
                 stalledLoopCount,
                 log,
                 labelCounts(ProverStatus.State.values(), host.getProvers().countByState()),
-                labelCounts(BudgetReport.Status.values(), budgets == null ? Map.of() : budgets.countByStatus()),
+                labelCounts(BudgetReport.Status.values(), host.getProvers().countBudgetsByStatus()),
                 transport,
  cacheFailure.isPresent(),
                 RouterSummary.read(host, services.routers().get()),
@@ -116,7 +115,7 @@ public record HostStatus(
                     + " s ago; verdicts are unknown (stale_log)");
         }
         for (Node node : host.getNodes()) {
-            ProverStatus status = host.getProvers().getAnswerCheck().getStatus(node.getProver());
+            ProverStatus status = node.getProver().getStatus();
             boolean isStarting = view.isSynced() && status.state() == ProverStatus.State.STARTING;
             if ((isStarting || status.operatorAction() != null) && problems.size() < MAX_PROBLEM_COUNT) {
                 problems.add(Asn.format(node.getAsn()) + ": " + (isStarting ? "starting" : status.operatorAction()));

@@ -133,7 +133,7 @@ record StatusEndpoints(
 
     private NetworkStatus getNetworkStatus(ApiRequest request, List<String> policyWarnings) {
         Node node = request.getNode();
-        ProverStatus status = host.getProvers().getAnswerCheck().getStatus(node.getProver());
+        ProverStatus status = node.getProver().getStatus();
         LeakCounts leaks = services.leaks().getCounts(node.getAsn());
         List<RouterStatus> routers = services.getRouters(node.getAsn());
         List<NetworkStatus.BlockedHop> blockedHops = node.getWatchedTable().listBlockedHops().stream()
@@ -152,7 +152,7 @@ record StatusEndpoints(
         if (state != null && request.getAccess() == Access.OPERATOR) {
             warnings.addAll(node.getProver().listWarnings());
             warnings.addAll(RecordWarnings.findWarnings(
-                    state, directory, host.getProvers().getAccessFile().resolveSibling(AccessFile.RECOVERY_KEY_NAME)));
+                    state, directory, host.getProvers().getFiles().keyDirectory().resolve(AccessFile.RECOVERY_KEY_NAME)));
         }
         if (state != null && request.getAccess() == Access.OPERATOR && state.getIsClaimSuspended()) {
             warnings.add("the commitment does not exclude providers outside the directory, so an unlisted ASN can"
