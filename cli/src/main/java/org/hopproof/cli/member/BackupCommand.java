@@ -21,7 +21,6 @@ import org.hopproof.prover.state.StateCache;
 import org.hopproof.prover.state.WriterKey;
 import org.hopproof.prover.state.proto.NetworkState;
 import org.hopproof.prover.state.proto.Writer;
-import org.hopproof.prover.store.Backup;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;

@@ -1,6 +1,7 @@
 package org.hopproof.cli.member;
 
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
 
 /** Selects one of a node's networks. */
 final class NetworkOption {

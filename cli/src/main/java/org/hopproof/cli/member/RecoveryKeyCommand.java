@@ -5,13 +5,15 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import org.hopproof.core.BadInputException;
-import org.hopproof.log.directory.Command;
 import org.hopproof.net.Fingerprint;
 import org.hopproof.prover.state.AccessFile;
 import org.hopproof.prover.state.HostChanges;
 import org.hopproof.prover.state.NetworkOrigin;
 import org.hopproof.prover.state.WriterKey;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 
 /** The {@code recovery-key} commands. */
 @Command(name = "recovery-key", description = "Manages the key that restores a network after the loss of all its hosts.")

@@ -5,6 +5,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import org.hopproof.prover.state.AccessFile;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
 
 /** Selects the recovery key. */
 final class RecoveryKeyOption {

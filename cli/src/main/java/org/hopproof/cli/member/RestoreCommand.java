@@ -11,7 +11,6 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.hopproof.core.BadInputException;
 import org.hopproof.daemon.NodeConfig;
-import org.hopproof.prover.store.Backup;
 import org.hopproof.prover.store.DataDirectoryLock;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;

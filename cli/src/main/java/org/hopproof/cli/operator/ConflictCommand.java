@@ -5,7 +5,11 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.util.Map;
 import org.hopproof.cli.SecretOutput;
-import org.hopproof.log.directory.Command;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
 
 /** The {@code conflict} commands. They go to the first profile, since a conflict is one host's. */
 @Command(

@@ -1,5 +1,7 @@
 package org.hopproof.cli.operator;
 
+import picocli.CommandLine.Option;
+
 /** For a read of a network's record. */
 final class OutdatedOption {
     @Option(names = "--allow-outdated", description = "Reads the host's last record, which needs no log.")
