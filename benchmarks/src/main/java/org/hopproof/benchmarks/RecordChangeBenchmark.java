@@ -256,7 +256,7 @@ public class RecordChangeBenchmark implements CommitmentScheme, StateDriver.List
     }
 
     @Override
-    public CompletableFuture<?> publishBundle(NetworkState state, Directory directory) {
+    public CompletableFuture<?> publishBundle(NetworkState state, boolean isRequired) {
         return CompletableFuture.completedFuture(null);
     }
 }
