@@ -10,7 +10,6 @@ import org.hopproof.log.client.RemoteLogClient;
 import org.hopproof.log.directory.ChainHead;
 import org.hopproof.log.directory.Federation;
 import org.hopproof.net.Environment;
-import org.hopproof.net.Identity;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
@@ -62,7 +61,7 @@ final class LogExportCommand implements Callable<Integer> {
         NodeConfig config = NodeConfig.load(credentials.nodeConfigFile);
         return RemoteLogClient.createForBoundHost(
                 Federation.load(config.resolvePath(config.federationFile)),
-                Identity.load(config.resolvePath(config.dataDirectory).resolve(NodeConfig.IDENTITY_FILE_NAME)),
+                config.resolveFiles().loadIdentity(),
                 Environment.SYSTEM);
     }
 }

@@ -1,0 +1,30 @@
+package org.hopproof.cli.member;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.hopproof.prover.state.AccessFile;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** Selects the recovery key. */
+final class RecoveryKeyOption {
+    @Option(
+            names = "--recovery-key",
+            paramLabel = "FILE",
+            description = "The recovery key. Default: " + AccessFile.RECOVERY_KEY_NAME
+                    + " beside the configuration, if it is still there.")
+    private @Nullable Path file;
+
+    boolean isGiven() {
+        return file != null;
+    }
+
+    @Nullable
+    AccessFile findKey(NodeFiles files) throws IOException {
+        if (file != null) {
+            return RecoveryKey.loadFile(file);
+        }
+        return Files.exists(files.getRecoveryKeyFile()) ? RecoveryKey.loadFile(files.getRecoveryKeyFile()) : null;
+    }
+}
