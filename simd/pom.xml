@@ -8,7 +8,7 @@
     <version>0.5.0</version>
   </parent>
   <artifactId>hopproof-simd</artifactId>
-  <description>SHA-256 of several Merkle paths at once, on the Vector API</description>
+  <description>BLAKE3's compression function, scalar and on the Vector API</description>
 
   <properties>
     <!-- javac always warns of an incubating module, and its release option hides that module on later JDKs. -->

@@ -150,7 +150,8 @@ public class ColdVerifierBenchmark extends Microbenchmark {
             sessions.values().forEach(VerifierSession::endBatch);
             for (int count = 0; count < dueCount; count++) {
                 byte[] answer = Objects.requireNonNull(federation.findSealedAnswer(lookups.dequeueLong()));
-                answerListener.onSealedAnswer((int) lookups.dequeueLong(), answer, 0, answer.length);
+                long lengthAndTag = lookups.dequeueLong();
+                answerListener.onSealedAnswer((int) lengthAndTag, answer, 0, (int) (lengthAndTag >>> Integer.SIZE));
             }
             answerListener.onSealedBatchEnd();
             nowMillis++;
@@ -159,9 +160,9 @@ public class ColdVerifierBenchmark extends Microbenchmark {
         }
 
         @Override
-        public boolean requestSealedAnswer(int prover, int epoch, long idHigh, long idLow, int tag) {
+        public boolean requestSealedAnswer(int prover, int epoch, long idHigh, long idLow, int prefixLength, int tag) {
             lookups.enqueue(idHigh);
-            lookups.enqueue(tag);
+            lookups.enqueue((long) prefixLength << Integer.SIZE | tag);
             return true;
         }
 

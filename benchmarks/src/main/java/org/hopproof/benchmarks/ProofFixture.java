@@ -4,17 +4,14 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
-import org.hopproof.core.commitment.CommitmentTree;
-import org.hopproof.core.commitment.Leaves;
 import org.hopproof.core.crypto.LaneSelector;
 import org.hopproof.core.proof.TieredTree;
 import org.hopproof.core.proof.TreeShape;
 import org.hopproof.core.proof.TreeSpec;
 import org.hopproof.core.sealed.AnswerSealer;
-import org.hopproof.core.sealed.SealedAnswerCipher;
 import org.hopproof.core.sealed.TokenKind;
 
-/** Valid answers of both commitment formats, in a directory of the real topology's size. */
+/** Valid answers in a directory of the real topology's size. */
 final class ProofFixture {
     static final int LEAF_COUNT = 78_643;
     static final int EPOCH = 7;
@@ -29,10 +26,10 @@ final class ProofFixture {
 
     private static final int ANSWERS_PER_TREE = 16;
 
-    /** One format's answer about one subject. {@code live} is the proof of a live reply. */
+    /** The answer about one subject. {@code live} is the proof of a live reply. */
     record Proof(byte[] root, byte[] sealed, byte[] live) {}
 
-    record Answer(int prover, int subjectIndex, long firstHalf, long secondHalf, Proof format1, Proof format2) {}
+    record Answer(int prover, int subjectIndex, long firstHalf, long secondHalf, Proof proof) {}
 
     private ProofFixture() {}
 
@@ -51,8 +48,7 @@ final class ProofFixture {
                     .limit(ANSWERS_PER_TREE)
                     .toArray();
             TreeSpec spec = createSpec(8 * tree + 1, subjects, tree % 4 == 0 ? 1 : 0, random);
-            CommitmentTree oldTree = CommitmentTree.build(toLeaves(spec), ProofFixture::getAsn);
-            TieredTree newTree = TieredTree.build(spec, ProofFixture::getAsn, TieredTree.LARGE_SUBTREE_HEIGHT);
+            TieredTree builtTree = TieredTree.build(spec, ProofFixture::getAsn, TieredTree.LARGE_SUBTREE_HEIGHT);
             for (int index = 0; index < ANSWERS_PER_TREE; index++) {
                 AnswerSealer.Request request = new AnswerSealer.Request(
                         subjects[index], TokenKind.LINK, random.nextLong() >>> 8, random.nextLong() >>> 8);
@@ -61,8 +57,7 @@ final class ProofFixture {
                         subjects[index],
                         request.firstHalf(),
                         request.secondHalf(),
-                        createProof(oldTree, request),
-                        createProof(newTree, request));
+                        createProof(builtTree, request));
             }
         }
         return answers;
@@ -84,10 +79,6 @@ final class ProofFixture {
                 false);
     }
 
-    static Leaves toLeaves(TreeSpec spec) {
-        return new Leaves(spec.network(), EPOCH, LEAF_COUNT, spec.seed(), spec.providerIndices(), spec.peerIndices());
-    }
-
     /** The tiers have the shares that {@link ProofSizeBenchmark} measures on the real topology. */
     private static int drawSubjectIndex(Random random) {
         int percentile = random.nextInt(100);
@@ -103,23 +94,6 @@ final class ProofFixture {
 
     private static int getRankedIndex(int rank) {
         return 8 * (rank * 4099 % TreeShape.MAX_RANKED_COUNT);
-    }
-
-    private static Proof createProof(CommitmentTree tree, AnswerSealer.Request request) {
-        byte[] opening = tree.createOpening(request.subjectIndex(), ProofFixture::getAsn);
-        byte[] sealed = Arrays.copyOf(opening, SealedAnswerCipher.getSealedLength(LEAF_COUNT));
-        byte[] idAndKey = new byte[SealedAnswerCipher.ID_LENGTH + SealedAnswerCipher.KEY_LENGTH];
-        SealedAnswerCipher cipher = new SealedAnswerCipher();
-        cipher.deriveIdAndKey(
-                request.firstHalf(),
-                request.secondHalf(),
-                tree.getLeaves().network(),
-                getAsn(request.subjectIndex()),
-                tree.getRoot(),
-                idAndKey,
-                0);
-        cipher.applyKeyStream(idAndKey, SealedAnswerCipher.ID_LENGTH, sealed, 0, sealed.length, sealed, 0);
-        return new Proof(tree.getRoot(), sealed, opening);
     }
 
     private static Proof createProof(TieredTree tree, AnswerSealer.Request request) {

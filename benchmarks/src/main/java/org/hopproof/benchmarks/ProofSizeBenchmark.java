@@ -15,7 +15,6 @@ import org.hopproof.core.policy.Relation;
 import org.hopproof.core.proof.Proofs;
 import org.hopproof.core.proof.ShapeRanking;
 import org.hopproof.core.proof.TreeShape;
-import org.hopproof.core.sealed.SealedAnswerCipher;
 import org.hopproof.lab.topology.InternetTable;
 import org.hopproof.lab.topology.RoutePlanner;
 import org.hopproof.lab.topology.Topology;
@@ -54,7 +53,6 @@ public final class ProofSizeBenchmark {
                 .parallel()
                 .mapToObj(this::findSubjects)
                 .toList();
-        System.out.println("format 1: " + SealedAnswerCipher.getSealedLength(topology.getSize()) + " bytes");
         printSize("no shape", new ShapeRanking(), tables);
         ShapeRanking ranking = new ShapeRanking();
         for (int index = 0; index < TRAINING_TABLE_COUNT; index++) {

@@ -6,14 +6,18 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
-import org.hopproof.core.commitment.CommitmentTree;
-import org.hopproof.core.commitment.Leaves;
 import org.hopproof.core.commitment.OwnCommitment;
+import org.hopproof.core.crypto.LaneSelector;
 import org.hopproof.core.crypto.SecretHash;
+import org.hopproof.core.crypto.VectorSupport;
 import org.hopproof.core.path.LinkTokens;
 import org.hopproof.core.policy.Policy;
-import org.hopproof.core.sealed.SealedAnswerCipher;
+import org.hopproof.core.proof.TieredTree;
+import org.hopproof.core.proof.TreeSpec;
+import org.hopproof.core.sealed.AnswerSealer;
+import org.hopproof.core.sealed.TokenKind;
 import org.hopproof.lab.cluster.LinkToken;
+import org.hopproof.lab.topology.ShapeSample;
 import org.hopproof.lab.topology.Topology;
 import org.hopproof.log.client.InMemoryLog;
 import org.hopproof.log.directory.Command;
@@ -62,8 +66,12 @@ final class SealedFederation {
 
     SealedFederation(Topology topology) {
         this.topology = topology;
+        VectorSupport.warmUp();
         List<NetworkKeys> keys = mapNetworks(index -> NetworkKeys.generate());
         log.listAsns(topology.getAsns());
+        log.appendAll(List.of(Commands.setShape(
+                        log.getDirectory(), log.getFederationKey(), ShapeSample.rankProviders(topology))))
+                .join();
         log.admit(mapNetworks(index -> keys.get(index).createAdmission(topology.getAsn(index))));
         log.appendAll(mapNetworks(index -> sealNetwork(topology.getPolicy(index), keys.get(index))))
                 .join();
@@ -96,31 +104,30 @@ final class SealedFederation {
     /** Seals an answer for each neighbor, and returns the commit. */
     private Command sealNetwork(Policy policy, NetworkKeys keys) {
         Directory directory = log.getDirectory();
-        Leaves leaves = new Leaves(
+        TreeSpec spec = new TreeSpec(
                 policy.asn(),
+                directory.findIndex(policy.asn()),
                 EPOCH,
+                directory.getCurrentShape(),
                 directory.getSize(),
-                ByteBuffer.allocate(Leaves.SEED_LENGTH).putInt(policy.asn()).array(),
+                ByteBuffer.allocate(TreeSpec.SEED_LENGTH).putInt(policy.asn()).array(),
                 IntStream.of(policy.providers())
                         .map(directory::findIndex)
                         .sorted()
                         .toArray(),
-                IntStream.of(policy.peers()).map(directory::findIndex).sorted().toArray());
-        CommitmentTree tree = CommitmentTree.build(leaves, directory::getAsn);
-        SealedAnswerCipher cipher = new SealedAnswerCipher();
-        byte[] idAndKey = new byte[SealedAnswerCipher.ID_LENGTH + SealedAnswerCipher.KEY_LENGTH];
-        for (int neighbor : policy.getNeighbors()) {
-            LinkToken token = findLinkToken(policy.asn(), neighbor);
-            byte[] peerKey = tree.findPeerKey(directory.findIndex(neighbor));
-            byte[] answer = ByteBuffer.allocate(SealedAnswerCipher.getSealedLength(directory.getSize()))
-                    .put(tree.createOpening(directory.findIndex(neighbor), directory::getAsn))
-                    .put(peerKey == null ? new byte[0] : peerKey)
-                    .array();
-            cipher.deriveIdAndKey(
-                    token.firstHalf(), token.secondHalf(), policy.asn(), neighbor, tree.getRoot(), idAndKey, 0);
-            cipher.applyKeyStream(idAndKey, SealedAnswerCipher.ID_LENGTH, answer, 0, answer.length, answer, 0);
-            sealedAnswers.put(ByteBuffer.wrap(idAndKey).getLong(), answer);
-        }
+                IntStream.of(policy.peers()).map(directory::findIndex).sorted().toArray(),
+                false);
+        TieredTree tree = TieredTree.build(spec, directory::getAsn, TieredTree.LARGE_SUBTREE_HEIGHT);
+        List<AnswerSealer.Request> requests = IntStream.of(policy.getNeighbors())
+                .mapToObj(neighbor -> {
+                    LinkToken token = findLinkToken(policy.asn(), neighbor);
+                    return new AnswerSealer.Request(
+                            directory.findIndex(neighbor), TokenKind.LINK, token.firstHalf(), token.secondHalf());
+                })
+                .toList();
+        new AnswerSealer(LaneSelector.Mode.AUTOMATIC)
+                .sealAnswers(tree, directory::getAsn, requests)
+                .forEach(entry -> sealedAnswers.put(ByteBuffer.wrap(entry.id()).getLong(), entry.ciphertext()));
         return Commands.commit(directory, policy.asn(), keys, EPOCH, directory.getSize(), tree.getRoot());
     }
 }

@@ -12,6 +12,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.hopproof.core.BadInputException;
+import org.hopproof.core.crypto.VectorSupport;
 import org.hopproof.core.path.Asn;
 import org.hopproof.daemon.stream.StreamServer;
 import org.hopproof.daemon.warmup.WarmUp;
@@ -92,6 +93,7 @@ public final class NodeDaemon implements Closeable {
                 config.budget);
         this.warmUp = warmUp;
         resources.push(warmUp);
+        VectorSupport.startWarmUp();
         host = Host.start(settings, logClient, environment, this::startWarmUp);
         resources.push(host);
         if (host.getNodes().size() <= MAX_EARLY_WARM_UP_NETWORK_COUNT) {

@@ -9,10 +9,12 @@ import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
-import org.hopproof.core.commitment.OpeningVerifier;
+import org.hopproof.core.crypto.LaneSelector;
 import org.hopproof.core.path.Role;
 import org.hopproof.core.path.Update;
 import org.hopproof.core.policy.Policy;
+import org.hopproof.core.proof.LeafAddress;
+import org.hopproof.core.proof.ProofBatch;
 import org.hopproof.core.verdict.Answer;
 import org.hopproof.core.verdict.Evidence;
 import org.hopproof.core.verdict.HopType;
@@ -206,14 +208,12 @@ class HostTest {
         assertThat(result.evidence).extracting(Evidence::asn).containsExactly(ORIGIN, WEST, EAST, VERIFIER);
         assertThat(result.evidence).filteredOn(proof -> proof.peerKey() != null).hasSize(2);
         assertThat(result.evidence)
-                .allMatch(proof -> new OpeningVerifier()
-                        .verifyOpening(
-                                proof.asn(),
-                                proof.epoch(),
-                                proof.subject(),
-                                directory.findIndex(proof.subject()),
-                                directory.getLeafCount(directory.findIndex(proof.asn())),
-                                directory.getRoot(directory.findIndex(proof.asn())),
+                .allMatch(proof -> new ProofBatch(LaneSelector.Mode.SCALAR)
+                        .verifyProof(
+                                directory.locateLeaf(
+                                        directory.findIndex(proof.asn()),
+                                        directory.findIndex(proof.subject()),
+                                        new LeafAddress()),
                                 proof.opening(),
                                 0,
                                 proof.opening().length));

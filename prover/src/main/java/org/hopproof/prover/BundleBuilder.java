@@ -1,14 +1,14 @@
 package org.hopproof.prover;
 
 import io.netty.buffer.Unpooled;
-import java.util.Arrays;
-import org.hopproof.core.commitment.PeerClaims;
-import org.hopproof.core.sealed.SealedAnswerCipher;
+import java.util.List;
+import org.hopproof.core.proof.Proofs;
+import org.hopproof.core.sealed.AnswerSealer;
+import org.hopproof.core.sealed.TokenKind;
 import org.hopproof.log.directory.NetworkKeys;
 import org.hopproof.prover.budget.Budget.Overlap;
 import org.hopproof.prover.budget.Tokens;
-import org.hopproof.prover.store.BundleSpec;
-import org.hopproof.prover.store.StoredCommitment;
+import org.hopproof.prover.state.proto.Commitment;
 import org.hopproof.relay.bundle.Bundle;
 import org.hopproof.relay.bundle.BundleWriter;
 
@@ -18,55 +18,49 @@ final class BundleBuilder {
 
     /** Returns the empty bundle if {@code tree} is not sealed. */
     static Bundle buildBundle(CommittedPolicy tree, NetworkKeys keys, byte[] federationKey) {
-        StoredCommitment row = tree.toStored();
-        BundleSpec spec = row.metadata().bundle();
-        int asn = row.policy().asn();
-        if (!spec.isSealed()) {
-            return BundleWriter.createEmpty(asn, row.epoch(), row.root(), keys.getSigner(), federationKey);
+        Commitment commitment = tree.getCommitment();
+        byte[] tokenKey = commitment.getBundle().getTokenKey().toByteArray();
+        int asn = tree.policy().asn();
+        if (tokenKey.length == 0) {
+            return BundleWriter.createEmpty(asn, tree.getEpoch(), tree.getRoot(), keys.getSigner(), federationKey);
         }
-        int length = SealedAnswerCipher.getSealedLength(row.leafCount());
-        BundleWriter writer = new BundleWriter(asn, row.epoch(), row.root(), length, spec.entryCount());
-        addAnswers(tree, spec.tokenKey(), writer);
-        return writer.buildBundle(row.seed(), keys.getSigner(), federationKey);
+        BundleWriter writer = new BundleWriter(
+                asn,
+                tree.getEpoch(),
+                tree.getRoot(),
+                Proofs.getPaddedLength(tree.getLeafCount()),
+                commitment.getBundle().getEntryCount());
+        addAnswers(tree, tokenKey, writer);
+        return writer.buildBundle(commitment.getSeed().toByteArray(), keys.getSigner(), federationKey);
     }
 
     /** Returns the answers of the sealed {@code tree} under the previous token key. The two bundles share no entry. */
     static Bundle buildExpiringBundle(CommittedPolicy tree, Overlap overlap, NetworkKeys keys, byte[] federationKey) {
-        StoredCommitment row = tree.toStored();
+        Commitment commitment = tree.getCommitment();
         // The expiry has room, because entryCount exceeds the number of subjects.
         BundleWriter writer = BundleWriter.createExpiring(
-                row.policy().asn(),
-                row.epoch(),
-                row.root(),
-                SealedAnswerCipher.getSealedLength(row.leafCount()),
-                row.metadata().bundle().entryCount(),
+                tree.policy().asn(),
+                tree.getEpoch(),
+                tree.getRoot(),
+                Proofs.getPaddedLength(tree.getLeafCount()),
+                commitment.getBundle().getEntryCount(),
                 overlap.endMillis());
         addAnswers(tree, overlap.previousTokenKey(), writer);
-        byte[] paddingSeed =
-                Unpooled.copiedBuffer(row.seed(), overlap.previousTokenKey()).array();
+        byte[] paddingSeed = Unpooled.copiedBuffer(commitment.getSeed().toByteArray(), overlap.previousTokenKey())
+                .array();
         return writer.buildBundle(paddingSeed, keys.getSigner(), federationKey);
     }
 
     private static void addAnswers(CommittedPolicy tree, byte[] tokenKey, BundleWriter writer) {
-        StoredCommitment row = tree.toStored();
-        int asn = row.policy().asn();
-        int length = SealedAnswerCipher.getSealedLength(row.leafCount());
-        SealedAnswerCipher cipher = new SealedAnswerCipher();
+        int asn = tree.policy().asn();
         Tokens tokens = new Tokens();
-        byte[] idAndKey = new byte[SealedAnswerCipher.ID_LENGTH + SealedAnswerCipher.KEY_LENGTH];
-        byte[] ciphertext = new byte[length];
-        for (int subject : row.metadata().bundle().subjects()) {
-            int subjectIndex = tree.findIndex(subject);
-            byte[] plaintext = Arrays.copyOf(tree.createOpening(subjectIndex), length);
-            byte[] peerKey = tree.findPeerKey(subjectIndex);
-            if (peerKey != null) {
-                System.arraycopy(peerKey, 0, plaintext, length - PeerClaims.KEY_LENGTH, PeerClaims.KEY_LENGTH);
-            }
-            long firstHalf = tokens.createLinkToken(tokenKey, asn, subject);
-            long secondHalf = tokens.createSecondHalf(tokenKey, asn, subject);
-            cipher.deriveIdAndKey(firstHalf, secondHalf, asn, subject, row.root(), idAndKey, 0);
-            cipher.applyKeyStream(idAndKey, SealedAnswerCipher.ID_LENGTH, plaintext, 0, length, ciphertext, 0);
-            writer.addEntry(idAndKey, 0, ciphertext, 0);
-        }
+        List<AnswerSealer.Request> requests = tree.getCommitment().getBundle().getSubjectsList().stream()
+                .map(subject -> new AnswerSealer.Request(
+                        tree.findIndex(subject),
+                        TokenKind.LINK,
+                        tokens.createLinkToken(tokenKey, asn, subject),
+                        tokens.createSecondHalf(tokenKey, asn, subject)))
+                .toList();
+        tree.sealAnswers(requests).forEach(entry -> writer.addEntry(entry.id(), 0, entry.ciphertext(), 0));
     }
 }

@@ -4,9 +4,9 @@ import java.util.Arrays;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
-import org.hopproof.core.commitment.Leaves;
 import org.hopproof.core.crypto.Secrets;
 import org.hopproof.core.policy.Policy;
+import org.hopproof.core.proof.TreeSpec;
 import org.hopproof.log.directory.Directory;
 import org.hopproof.prover.budget.BudgetState;
 import org.hopproof.prover.store.BundleSpec;
@@ -60,7 +60,7 @@ record CommitmentPlanner(Prover prover) {
                 policy,
                 logged.getLastEpoch() + 1,
                 leafCount,
-                Secrets.generateBytes(Leaves.SEED_LENGTH),
+                Secrets.generateBytes(TreeSpec.SEED_LENGTH),
                 planMetadata(inherited, policy, leafCount, round));
     }
 

@@ -3,18 +3,19 @@ package org.hopproof.prover;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Objects;
-import java.util.stream.IntStream;
-import org.hopproof.core.commitment.CommitmentTree;
-import org.hopproof.core.commitment.Leaves;
-import org.hopproof.core.commitment.OpeningVerifier;
 import org.hopproof.core.commitment.OwnCommitment;
 import org.hopproof.core.commitment.PeerClaims;
 import org.hopproof.core.crypto.ConstantTime;
+import org.hopproof.core.crypto.LaneSelector;
 import org.hopproof.core.policy.Policy;
+import org.hopproof.core.proof.Proofs;
+import org.hopproof.core.proof.TieredTree;
+import org.hopproof.core.sealed.AnswerSealer;
 import org.hopproof.log.directory.NetworkKeys;
+import org.hopproof.prover.state.proto.Commitment;
 import org.hopproof.prover.store.CommitmentMetadata;
-import org.hopproof.prover.store.ProviderClaim;
 import org.hopproof.prover.store.StoredCommitment;
 import org.hopproof.transport.BundlePublisher;
 import org.hopproof.transport.Question;
@@ -24,11 +25,14 @@ import org.jspecify.annotations.Nullable;
  * One epoch of one network: its policy, its tree, and a precomputed entry for each neighbor. Thread-safe; readers
  * take no lock, and writers copy the entry table.
  *
- * <p>An entry is one array: the peer claim and the complete opening. {@link #findEntry} shows by its timing whether the
+ * <p>An entry is one array: the peer claim and the padded proof. {@link #findEntry} shows by its timing whether the
  * subject is a neighbor, so it is only for a querier that knows. {@link #computeEntry} does the same work for all.
  */
 public final class CommittedPolicy implements OwnCommitment {
     static final int OPENING_OFFSET = PeerClaims.CLAIM_LENGTH;
+
+    private static final ThreadLocal<AnswerSealer> SEALER =
+            ThreadLocal.withInitial(() -> new AnswerSealer(LaneSelector.Mode.AUTOMATIC));
 
     /**
      * All that depends on the agreement keys, replaced in one step for every relation.
@@ -39,10 +43,11 @@ public final class CommittedPolicy implements OwnCommitment {
 
     private final int epoch;
     private final int leafCount;
-    private final CommitmentTree tree;
+    private final TieredTree tree;
     private final byte[] root;
     private final byte[] decoyKey;
-    private final CommitmentMetadata metadata;
+    private final Commitment commitment;
+    private CommitmentMetadata metadata = CommitmentMetadata.NONE;
     private volatile boolean isLogged;
     private volatile BundlePublisher.@Nullable Offer offer;
     private volatile Policy policy;
@@ -51,56 +56,40 @@ public final class CommittedPolicy implements OwnCommitment {
     private volatile Int2ObjectOpenHashMap<byte[]> entries;
 
     /**
-     * Builds the tree. Neighbors that are unlisted, or whose index is not below {@code leafCount}, have no leaf.
+     * Builds the tree, which {@link TreeSpecs#canBuildTree} must allow. The root in {@code commitment} is ignored.
      *
      * @param previous an earlier epoch, whose pair secrets are carried over
      */
     CommittedPolicy(
             Policy policy,
-            int epoch,
-            int leafCount,
-            byte[] seed,
-            CommitmentMetadata metadata,
+            Commitment commitment,
             KeyDirectory directory,
             NetworkKeys keys,
             @Nullable CommittedPolicy previous) {
         this.policy = policy;
-        this.metadata = metadata;
-        this.epoch = epoch;
-        this.leafCount = leafCount;
+        this.commitment = commitment;
         this.directory = directory;
-        int[] indices = findIndices(IntStream.of(policy.getNeighbors()));
-        int openingLength = OpeningVerifier.getOpeningLength(leafCount);
-        byte[] openings = new byte[indices.length * openingLength];
-        IntStream ownLeaf =
-                metadata.providerClaim() == ProviderClaim.ACTIVE ? IntStream.of(policy.asn()) : IntStream.empty();
-        tree = CommitmentTree.build(
-                new Leaves(
-                        policy.asn(),
-                        epoch,
-                        leafCount,
-                        seed,
-                        findIndices(IntStream.concat(IntStream.of(policy.providers()), ownLeaf)),
-                        findIndices(IntStream.of(policy.peers()))),
+        epoch = commitment.getEpoch();
+        leafCount = commitment.getLeafCount();
+        tree = TieredTree.build(
+                TreeSpecs.createSpec(policy, commitment, directory.getDirectory()),
                 directory::getAsn,
-                new CommitmentTree.OpeningBuffer(indices, openings, 0, openingLength),
                 directory.getSubtreeHeight());
         root = tree.getRoot();
         decoyKey = tree.getDecoyKey();
         keyedClaims = deriveClaims(directory, keys, previous);
+        int[] indices = findIndices(policy.getNeighbors());
+        byte[][] proofs = tree.createProofs(indices, directory::getAsn);
         Int2ObjectOpenHashMap<byte[]> table = new Int2ObjectOpenHashMap<>(indices.length);
-        for (int i = 0; i < indices.length; i++) {
-            int subject = directory.getAsn(indices[i]);
-            table.put(subject, createEntry(keyedClaims, subject, openings, i * openingLength));
+        for (int position = 0; position < indices.length; position++) {
+            int subject = directory.getAsn(indices[position]);
+            table.put(subject, createEntry(keyedClaims, subject, proofs[position], 0));
         }
         entries = table;
     }
 
-    private int[] findIndices(IntStream asns) {
-        return asns.map(directory::findIndex)
-                .filter(index -> index >= 0 && index < leafCount)
-                .sorted()
-                .toArray();
+    private int[] findIndices(int[] asns) {
+        return TreeSpecs.findIndices(asns, leafCount, directory.getDirectory());
     }
 
     @Override
@@ -125,7 +114,7 @@ public final class CommittedPolicy implements OwnCommitment {
 
     @Override
     public boolean excludesOutsideProviders() {
-        return Arrays.binarySearch(tree.getLeaves().providerIndices(), directory.findIndex(policy.asn())) >= 0;
+        return commitment.getHasProviderClaim();
     }
 
     @Override
@@ -133,15 +122,34 @@ public final class CommittedPolicy implements OwnCommitment {
         if (subjectIndex >= leafCount) {
             return new byte[0];
         }
-        byte[] entry = findEntry(directory.getAsn(subjectIndex));
-        return entry == null
-                ? tree.createOpening(subjectIndex, directory::getAsn)
-                : Arrays.copyOfRange(entry, OPENING_OFFSET, entry.length);
+        int subject = directory.getAsn(subjectIndex);
+        byte[] entry = Objects.requireNonNullElseGet(findEntry(subject), () -> computeEntry(subject));
+        int length = tree.createAddress().setSubject(subject, subjectIndex).getProofLength();
+        return Arrays.copyOfRange(entry, OPENING_OFFSET, OPENING_OFFSET + length);
     }
 
     @Override
     public byte @Nullable [] findPeerKey(int subjectIndex) {
         return tree.findPeerKey(subjectIndex);
+    }
+
+    public Commitment getCommitment() {
+        return commitment;
+    }
+
+    /** The caller must not modify the array. */
+    public byte[] getRoot() {
+        return root;
+    }
+
+    /** Returns the entries in the order of {@code requests}. */
+    List<AnswerSealer.Entry> sealAnswers(List<AnswerSealer.Request> requests) {
+        return SEALER.get().sealAnswers(tree, directory::getAsn, requests);
+    }
+
+    /** Call it before another thread has this object. */
+    void setMetadata(CommitmentMetadata newMetadata) {
+        metadata = newMetadata;
     }
 
     public CommitmentMetadata getMetadata() {
@@ -198,20 +206,20 @@ public final class CommittedPolicy implements OwnCommitment {
     }
 
     StoredCommitment toStored() {
-        return new StoredCommitment(policy, epoch, leafCount, tree.getLeaves().seed(), root, metadata);
+        return new StoredCommitment(policy, epoch, leafCount, tree.getSpec().seed(), root, metadata);
     }
 
     /** Recomputes the entry of a subject that has a leaf. */
     byte[] computeEntry(int subject) {
         KeyedClaims claims = keyedClaims;
         KeyDirectory known = claims.directory();
-        return createEntry(claims, subject, tree.createOpening(known.findIndex(subject), known::getAsn), 0);
+        return createEntry(claims, subject, tree.createProof(known.findIndex(subject), known::getAsn), 0);
     }
 
     /** Adopts a policy that differs only in its customers. */
     synchronized void replaceCustomers(Policy newPolicy) {
         Int2ObjectOpenHashMap<byte[]> table = entries.clone();
-        for (int index : findIndices(IntStream.of(newPolicy.customers()))) {
+        for (int index : findIndices(newPolicy.customers())) {
             table.computeIfAbsent(directory.getAsn(index), this::computeEntry);
         }
         entries = table;
@@ -238,11 +246,11 @@ public final class CommittedPolicy implements OwnCommitment {
 
     /** Writes the decoy claim, and overwrites it without a branch if the subject is a peer. */
     private byte[] createEntry(KeyedClaims claims, int subject, byte[] openings, int openingOffset) {
-        int openingLength = OpeningVerifier.getOpeningLength(leafCount);
+        int openingLength = Proofs.getPaddedLength(leafCount);
         byte[] entry = new byte[OPENING_OFFSET + openingLength];
         System.arraycopy(openings, openingOffset, entry, OPENING_OFFSET, openingLength);
         System.arraycopy(deriveDecoySecret(subject, claims.directory()), 0, entry, 0, PeerClaims.SECRET_LENGTH);
-        int[] peerIndices = tree.getLeaves().peerIndices();
+        int[] peerIndices = tree.getSpec().peerIndices();
         int index = claims.directory().findIndex(subject);
         int position = ConstantTime.findLowerBound(peerIndices, index);
         ConstantTime.copyMasked(
@@ -256,7 +264,7 @@ public final class CommittedPolicy implements OwnCommitment {
     }
 
     private KeyedClaims deriveClaims(KeyDirectory keyDirectory, NetworkKeys keys, @Nullable CommittedPolicy previous) {
-        int[] peerIndices = tree.getLeaves().peerIndices();
+        int[] peerIndices = tree.getSpec().peerIndices();
         ByteBuffer claims = ByteBuffer.allocate((peerIndices.length + 1) * PeerClaims.CLAIM_LENGTH);
         for (int index : peerIndices) {
             int peer = keyDirectory.getAsn(index);
@@ -278,7 +286,7 @@ public final class CommittedPolicy implements OwnCommitment {
     /** Returns this epoch's secret for the peer at {@code index}, if it is valid under {@code keyDirectory}. */
     private byte @Nullable [] findPairSecret(int index, KeyDirectory keyDirectory) {
         KeyedClaims claims = keyedClaims;
-        int offset = Arrays.binarySearch(tree.getLeaves().peerIndices(), index) * PeerClaims.CLAIM_LENGTH;
+        int offset = Arrays.binarySearch(tree.getSpec().peerIndices(), index) * PeerClaims.CLAIM_LENGTH;
         return offset >= 0 && hasSameKeys(keyDirectory.getAsn(index), claims.directory(), keyDirectory)
                 ? Arrays.copyOfRange(claims.peerClaims(), offset, offset + PeerClaims.SECRET_LENGTH)
                 : null;

@@ -2,15 +2,15 @@ package org.hopproof.prover;
 
 import java.util.Arrays;
 import java.util.BitSet;
-import org.hopproof.core.commitment.CommitmentTree;
+import org.hopproof.core.proof.TieredTree;
 import org.hopproof.log.directory.Directory;
 
 /**
- * The part of the directory that trees and peer claims depend on: the ASN order and the agreement keys. It is replaced
+ * The part of the directory that trees and peer claims depend on: the ASN order, the shapes and the agreement keys. It is replaced
  * only when that part changes, so the provers of a host share one snapshot. Immutable.
  */
 final class KeyDirectory {
-    /** A host of more networks stores a ninth as much of each tree, and recomputes nine times as much for an opening. */
+    /** A host of more networks stores a sixteenth as much of each tree, and recomputes 16 times as much for a proof. */
     private static final int MAX_SMALL_SUBTREE_NETWORK_COUNT = 512;
 
     private final Directory directory;
@@ -25,9 +25,9 @@ final class KeyDirectory {
         }
     }
 
-    /** Returns this object if {@code newer} has the same ASNs and agreement keys. */
+    /** Returns this object if {@code newer} has the same ASNs, shapes and agreement keys. */
     KeyDirectory update(Directory newer) {
-        boolean isSame = newer.getSize() == directory.getSize();
+        boolean isSame = newer.getSize() == directory.getSize() && newer.hasSameShapes(directory);
         for (int index = 0; isSame && index < newer.getSize(); index++) {
             isSame = Arrays.equals(newer.getAgreementKey(index), directory.getAgreementKey(index));
         }
@@ -36,8 +36,12 @@ final class KeyDirectory {
 
     int getSubtreeHeight() {
         return hostedNetworkCount <= MAX_SMALL_SUBTREE_NETWORK_COUNT
-                ? CommitmentTree.SMALL_SUBTREE_HEIGHT
-                : CommitmentTree.LARGE_SUBTREE_HEIGHT;
+                ? TieredTree.SMALL_SUBTREE_HEIGHT
+                : TieredTree.LARGE_SUBTREE_HEIGHT;
+    }
+
+    Directory getDirectory() {
+        return directory;
     }
 
     int getSize() {

@@ -1,12 +1,19 @@
 package org.hopproof.prover;
 
+import com.google.protobuf.ByteString;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.List;
-import org.hopproof.core.commitment.Leaves;
 import org.hopproof.core.policy.Policy;
+import org.hopproof.core.proof.TreeShape;
+import org.hopproof.core.proof.TreeSpec;
 import org.hopproof.log.directory.NetworkKeys;
 import org.hopproof.prover.CommitmentPlanner.Plan;
 import org.hopproof.prover.ProverStatus.State;
+import org.hopproof.prover.state.proto.Bundle;
+import org.hopproof.prover.state.proto.Commitment;
+import org.hopproof.prover.store.BundleSpec;
 import org.hopproof.prover.store.CustomerEdits;
+import org.hopproof.prover.store.ProviderClaim;
 import org.hopproof.prover.store.StoredCommitment;
 import org.hopproof.prover.store.StoredNetwork;
 import org.jspecify.annotations.Nullable;
@@ -44,15 +51,33 @@ final class NetworkTrees {
     }
 
     CommittedPolicy buildTree(Plan plan, Round round, NetworkKeys keys) {
-        return new CommittedPolicy(
-                plan.policy(),
-                plan.epoch(),
-                plan.leafCount(),
-                plan.seed(),
-                plan.metadata(),
-                round.keyDirectory(),
-                keys,
-                epochs.getCurrent());
+        return buildTree(plan, round.directory().getCurrentShape(), round, keys);
+    }
+
+    private CommittedPolicy buildTree(Plan plan, TreeShape shape, Round round, NetworkKeys keys) {
+        BundleSpec bundle = plan.metadata().bundle();
+        Commitment commitment = Commitment.newBuilder()
+                .setFormat(TreeSpecs.FORMAT)
+                .setEpoch(plan.epoch())
+                .setShape(shape.allowsLeafCount(plan.leafCount()) ? shape.getNumber() : 0)
+                .setLeafCount(plan.leafCount())
+                .setSeed(ByteString.copyFrom(plan.seed()))
+                .setHasProviderClaim(plan.metadata().providerClaim() == ProviderClaim.ACTIVE)
+                .setBundle(Bundle.newBuilder()
+                        .setTokenKey(ByteString.copyFrom(bundle.tokenKey()))
+                        .setEntryCount(bundle.entryCount())
+                        .addAllSubjects(IntArrayList.wrap(bundle.subjects())))
+                .build();
+        CommittedPolicy tree =
+                new CommittedPolicy(plan.policy(), commitment, round.keyDirectory(), keys, epochs.getCurrent());
+        tree.setMetadata(plan.metadata());
+        return tree;
+    }
+
+    /** Returns the shape of the logged root if that has {@code epoch}, and otherwise the shape of a new commit. */
+    private static TreeShape selectShape(int epoch, LoggedNetwork logged) {
+        TreeShape shape = epoch == logged.getLastEpoch() ? logged.directory().findRootShape(logged.index()) : null;
+        return shape != null ? shape : logged.directory().getCurrentShape();
     }
 
     /** Returns the commitment that the log holds if the node made it by itself from a stored one, or else null. */
@@ -70,7 +95,11 @@ final class NetworkTrees {
                 : network.commitments();
         return rows.stream()
                 .filter(row -> row.epoch() < logged.getLastEpoch())
-                .map(row -> buildTree(planner.planRecommit(row, logged.getLastEpoch(), leafCount, round), round, keys))
+                .map(row -> buildTree(
+                        planner.planRecommit(row, logged.getLastEpoch(), leafCount, round),
+                        selectShape(logged.getLastEpoch(), logged),
+                        round,
+                        keys))
                 .filter(tree -> tree.hasRoot(logged.getRoot()))
                 .findFirst()
                 .map(CommittedPolicy::toStored)
@@ -98,14 +127,17 @@ final class NetworkTrees {
         NetworkKeys keys = logged.findKeys(prover.getNetwork());
         if (row == null
                 || keys == null
-                || row.leafCount() < 1
+                || row.leafCount() <= logged.index()
                 || row.leafCount() > round.directory().getSize()
-                || row.seed().length != Leaves.SEED_LENGTH) {
+                || row.seed().length != TreeSpec.SEED_LENGTH) {
             return null;
         }
         Policy policy = prover.getNetwork().getEditedPolicy(row);
-        CommittedPolicy tree =
-                buildTree(new Plan(policy, row.epoch(), row.leafCount(), row.seed(), row.metadata()), round, keys);
+        CommittedPolicy tree = buildTree(
+                new Plan(policy, row.epoch(), row.leafCount(), row.seed(), row.metadata()),
+                selectShape(row.epoch(), logged),
+                round,
+                keys);
         return tree.hasRoot(row.root()) ? tree : null;
     }
 

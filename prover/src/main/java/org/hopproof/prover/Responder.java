@@ -3,9 +3,9 @@ package org.hopproof.prover;
 import io.netty.util.concurrent.FastThreadLocal;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import org.hopproof.core.commitment.OpeningVerifier;
 import org.hopproof.core.commitment.PeerClaims;
 import org.hopproof.core.commitment.PeerClaims.Release;
+import org.hopproof.core.proof.Proofs;
 import org.hopproof.log.client.LogMirror;
 import org.hopproof.prover.budget.Admission;
 import org.hopproof.prover.budget.Budget;
@@ -263,7 +263,7 @@ final class Responder {
             long answerToken,
             AnswerWriter writer) {
         byte[] fields = PROVIDER_FIELDS;
-        if (!OpeningVerifier.isProvider(entry, CommittedPolicy.OPENING_OFFSET)) {
+        if (!Proofs.isProvider(entry, CommittedPolicy.OPENING_OFFSET)) {
             fields = state.fields;
             state.claims.writePeerFields(
                     entry,

@@ -14,6 +14,8 @@ import java.util.Arrays;
 import org.hopproof.core.commitment.PeerClaimOpener;
 import org.hopproof.core.commitment.PeerClaims;
 import org.hopproof.core.policy.Policy;
+import org.hopproof.core.proof.LeafAddress;
+import org.hopproof.log.directory.Directory;
 import org.hopproof.log.directory.NetworkKeys;
 import org.hopproof.prover.ProverFixture.Reply;
 import org.hopproof.prover.ProverFixture.TestHost;
@@ -30,9 +32,14 @@ import org.junit.jupiter.params.provider.ValueSource;
 class PeerClaimTest extends ProverTestBase {
     private static final int BOTH_ARE_PEERS = PeerClaimOpener.FIRST_IS_PEER | PeerClaimOpener.SECOND_IS_PEER;
 
-    private static byte[] copyClaim(Reply reply) {
+    private byte[] copyClaim(Reply reply) {
+        Directory directory = fixture.log.getDirectory();
         byte[] claim = new byte[PeerClaimOpener.CLAIM_LENGTH];
         PeerClaimOpener.copyClaim(
+                directory.locateLeaf(
+                        directory.findIndex(reply.question().prover),
+                        directory.findIndex(reply.question().subject),
+                        new LeafAddress()),
                 ByteBuffer.allocate(reply.peerFields().length + reply.opening().length)
                         .put(reply.peerFields())
                         .put(reply.opening())
@@ -42,7 +49,7 @@ class PeerClaimTest extends ProverTestBase {
         return claim;
     }
 
-    private static int openClaims(Reply first, Reply second) {
+    private int openClaims(Reply first, Reply second) {
         return new PeerClaimOpener()
                 .openClaims(first.question().prover, copyClaim(first), second.question().prover, copyClaim(second));
     }

@@ -21,8 +21,11 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.function.LongFunction;
 import java.util.stream.IntStream;
-import org.hopproof.core.commitment.OpeningVerifier;
+import org.hopproof.core.crypto.LaneSelector;
 import org.hopproof.core.policy.Policy;
+import org.hopproof.core.proof.LeafAddress;
+import org.hopproof.core.proof.ProofBatch;
+import org.hopproof.core.proof.Proofs;
 import org.hopproof.log.client.InMemoryLog;
 import org.hopproof.log.client.LogClient;
 import org.hopproof.log.client.LogMirror;
@@ -57,7 +60,7 @@ final class ProverFixture implements AutoCloseable {
     private final Path rootDirectory;
     private final List<TestHost> hosts = new ArrayList<>();
     private final EventLoop eventLoop = new DefaultEventLoop();
-    private final OpeningVerifier verifier = new OpeningVerifier();
+    private final ProofBatch verifier = new ProofBatch(LaneSelector.Mode.SCALAR);
     private final AtomicLong clockOffsetNanos = new AtomicLong();
     final Clock clock = createClock(0);
 
@@ -134,19 +137,13 @@ final class ProverFixture implements AutoCloseable {
         Directory directory = log.getDirectory();
         Question question = reply.question();
         int index = directory.findIndex(question.prover);
-        assertThat(verifier.verifyOpening(
-                        question.prover,
-                        question.proverEpoch,
-                        question.subject,
-                        directory.findIndex(question.subject),
-                        directory.getLeafCount(index),
-                        directory.getRoot(index),
-                        reply.opening(),
-                        0,
-                        reply.opening().length))
+        LeafAddress address = directory.locateLeaf(index, directory.findIndex(question.subject), new LeafAddress());
+        assertThat(question.proverEpoch).isEqualTo(directory.getEpoch(index));
+        assertThat(reply.opening()).hasSize(address.getPaddedLength());
+        assertThat(verifier.verifyProof(address, reply.opening(), 0, address.getProofLength()))
                 .as("the opening matches the log's root")
                 .isTrue();
-        return OpeningVerifier.isProvider(reply.opening(), 0);
+        return Proofs.isProvider(reply.opening(), 0);
     }
 
     @Override

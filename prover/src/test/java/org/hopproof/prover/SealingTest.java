@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.time.InstantSource;
+import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
@@ -17,8 +18,14 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import org.hopproof.core.crypto.LaneSelector;
 import org.hopproof.core.policy.Policy;
-import org.hopproof.core.sealed.SealedAnswerCipher;
+import org.hopproof.core.proof.LeafAddress;
+import org.hopproof.core.proof.Proofs;
+import org.hopproof.core.sealed.AnswerBatch;
+import org.hopproof.core.sealed.LookupIdBatch;
+import org.hopproof.core.sealed.TokenKind;
+import org.hopproof.log.directory.Directory;
 import org.hopproof.prover.ProverFixture.TestHost;
 import org.hopproof.prover.budget.BudgetSettings;
 import org.hopproof.prover.budget.BudgetState;
@@ -91,42 +98,41 @@ class SealingTest extends ProverTestBase implements BundlePublisher {
     }
 
     private byte[] decryptAnswer(int subject, BudgetState state) throws IOException {
-        SealedAnswerCipher cipher = new SealedAnswerCipher();
-        ByteBuffer idAndKey = ByteBuffer.allocate(32);
-        cipher.deriveIdAndKey(
-                state.createLinkTokens(1, asns(subject))[0],
-                state.createSecondHalves(1, asns(subject))[0],
-                1,
-                subject,
-                getRoot(),
-                idAndKey.array(),
-                0);
+        Directory directory = fixture.log.getDirectory();
+        LeafAddress address =
+                directory.locateLeaf(directory.findIndex(1), directory.findIndex(subject), new LeafAddress());
+        long firstHalf = state.createLinkTokens(1, asns(subject))[0];
+        long secondHalf = state.createSecondHalves(1, asns(subject))[0];
+        ByteBuffer id = ByteBuffer.wrap(LookupIdBatch.deriveId(address, TokenKind.LINK, firstHalf, secondHalf));
         Bundle bundle = buildBundle();
-        int entry = bundle.findEntry(idAndKey.getLong(0), idAndKey.getLong(8));
+        int entry = bundle.findEntry(id.getLong(0), id.getLong(8));
         Supplier<byte[]> expiringBuilder = expiringBuilders.get(HexFormat.of().formatHex(getRoot()));
         if (entry < 0 && expiringBuilder != null) {
             bundle = Bundle.fromBytes(expiringBuilder.get());
             InstantSource clock =
                     InstantSource.offset(InstantSource.system(), Duration.ofMillis(fixture.wallOffsetMillis));
-            entry = bundle.findExpiringEntry(idAndKey.getLong(0), idAndKey.getLong(8), clock);
+            entry = bundle.findExpiringEntry(id.getLong(0), id.getLong(8), clock);
         }
         if (entry < 0) {
             return null;
         }
-        byte[] plaintext = new byte[bundle.getSealedLength()];
-        cipher.applyKeyStream(idAndKey.array(), 16, bundle.copySealedAnswer(entry), 0, plaintext.length, plaintext, 0);
+        byte[] plaintext = Arrays.copyOf(bundle.copySealedAnswer(entry), address.getProofLength());
+        AnswerBatch batch = new AnswerBatch(LaneSelector.Mode.SCALAR);
+        batch.addSealedAnswer(address, TokenKind.LINK, firstHalf, secondHalf, plaintext, 0, plaintext.length);
+        assertThat(batch.openAnswers()).isEqualTo(1);
         return plaintext;
     }
 
     @Test
     void sealsTheLiveAnswerOfEachNeighborWithALeaf() throws IOException {
         for (int subject : asns(2, 3, 4)) {
-            byte[] peerKey = subject == 3
-                    ? prover.getCurrent().findPeerKey(fixture.log.getDirectory().findIndex(3))
-                    : new byte[16];
-            assertThat(decryptAnswer(subject))
-                    .startsWith(host.sendQuestion(1, subject).opening())
-                    .endsWith(peerKey);
+            byte[] expected = host.sendQuestion(1, subject).opening();
+            if (subject == 3) {
+                byte[] peerKey = prover.getCurrent()
+                        .findPeerKey(fixture.log.getDirectory().findIndex(3));
+                ByteBuffer.wrap(expected).put(Proofs.PEER).put(peerKey);
+            }
+            assertThat(decryptAnswer(subject)).isEqualTo(expected);
         }
         assertThat(decryptAnswer(5)).isNull();
         assertThat(buildBundle().getHeader().isCurrent(fixture.log.getDirectory()))

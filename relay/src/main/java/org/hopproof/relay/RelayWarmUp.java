@@ -100,7 +100,13 @@ final class RelayWarmUp {
             for (int index = random.nextInt(random.nextInt(16) == 0 ? ENTRY_COUNT : 3); index >= 0; index--) {
                 long idLow = index % 8 == 0 ? 0 : bundle.getIdLow(index);
                 LookupFrames.writeLookup(
-                        frame, index, bundle.getHeader().getProver(), 1, bundle.getIdHigh(index), idLow);
+                        frame,
+                        index,
+                        bundle.getHeader().getProver(),
+                        1,
+                        bundle.getIdHigh(index),
+                        idLow,
+                        random.nextInt(SEALED_LENGTH));
             }
             sendControl(Frames.endFrame(frame, 0));
         }

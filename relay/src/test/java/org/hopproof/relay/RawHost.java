@@ -14,6 +14,7 @@ import org.hopproof.net.Identity;
 import org.hopproof.net.PinnedTls;
 import org.hopproof.net.Transport;
 import org.hopproof.relay.bundle.Bundle;
+import org.hopproof.relay.bundle.BundleHeader;
 import org.hopproof.relay.bundle.LookupFrames;
 import org.hopproof.relay.link.Frames;
 import org.hopproof.relay.link.QueueBudget;
@@ -108,7 +109,7 @@ final class RawHost extends BundleHost implements LookupFrames.ResultListener {
     String lookUpId(int prover, int epoch, long idHigh, long idLow) throws InterruptedException {
         ByteBuf frame = Unpooled.buffer();
         Frames.beginFrame(frame, Frames.LOOKUPS, 0);
-        LookupFrames.writeLookup(frame, 0, prover, epoch, idHigh, idLow);
+        LookupFrames.writeLookup(frame, 0, prover, epoch, idHigh, idLow, BundleHeader.MAX_SEALED_LENGTH);
         writeFrame(Frames.endFrame(frame, 0));
         return results.take();
     }

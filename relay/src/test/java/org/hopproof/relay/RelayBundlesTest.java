@@ -181,7 +181,8 @@ class RelayBundlesTest {
             Frames.beginFrame(frame, Frames.LOOKUPS, 0);
             for (int number : numbers.subList(start, Math.min(numbers.size(), start + 1024))) {
                 long idLow = number % 1024 % 3 == 0 ? 0 : bundle.getIdLow(number % 256);
-                LookupFrames.writeLookup(frame, number, 1, 1, bundle.getIdHigh(number % 256), idLow);
+                LookupFrames.writeLookup(
+                        frame, number, 1, 1, bundle.getIdHigh(number % 256), idLow, bundle.getSealedLength());
             }
             host.writeFrame(Frames.endFrame(frame, 0));
         }

@@ -214,7 +214,7 @@ final class LookupQueue {
     /** Asks a silent relay for nothing, so that it is used again even if its last lookups were lost. */
     void sendProbe(int unusedSequence) {
         if (link != null && isSilent() && getSize() < LookupFrames.MAX_PENDING_COUNT - 1) {
-            LookupFrames.writeLookup(frame, appendEntry(unusedSequence), LookupFrames.PROBE_PROVER, 0, 0, 0);
+            LookupFrames.writeLookup(frame, appendEntry(unusedSequence), LookupFrames.PROBE_PROVER, 0, 0, 0, 0);
             flushLookups();
         }
     }

@@ -12,7 +12,8 @@ final class LookupRing {
     private static final int TAG = 0;
     private static final int START_MILLIS = 1;
     private static final int FLAGS = 2;
-    private static final int STATE_STRIDE = 3;
+    private static final int PREFIX_LENGTH = 3;
+    private static final int STATE_STRIDE = 4;
     private static final int COMPLETE = -1;
 
     private long[] keys = new long[KEY_STRIDE];
@@ -40,7 +41,7 @@ final class LookupRing {
     }
 
     /** Returns the sequence number. The lookup has no flags. */
-    int addLookup(int prover, int epoch, long idHigh, long idLow, int tag, int nowMillis) {
+    int addLookup(int prover, int epoch, long idHigh, long idLow, int prefixLength, int tag, int nowMillis) {
         if (next - oldest > mask) {
             growArrays();
         }
@@ -51,6 +52,7 @@ final class LookupRing {
         states[STATE_STRIDE * index + TAG] = tag;
         states[STATE_STRIDE * index + START_MILLIS] = nowMillis;
         states[STATE_STRIDE * index + FLAGS] = 0;
+        states[STATE_STRIDE * index + PREFIX_LENGTH] = prefixLength;
         pendingCount++;
         return next++;
     }
@@ -100,7 +102,8 @@ final class LookupRing {
                 (int) (proverAndEpoch >>> Integer.SIZE),
                 (int) proverAndEpoch,
                 keys[offset + ID_HIGH],
-                keys[offset + ID_LOW]);
+                keys[offset + ID_LOW],
+                states[STATE_STRIDE * (sequence & mask) + PREFIX_LENGTH]);
     }
 
     /** Removes a pending lookup and returns its tag. */

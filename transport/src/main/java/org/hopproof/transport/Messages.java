@@ -2,7 +2,7 @@ package org.hopproof.transport;
 
 import static org.hopproof.core.crypto.Sha256.INT;
 
-import org.hopproof.core.commitment.OpeningVerifier;
+import org.hopproof.core.proof.Proofs;
 
 /**
  * The plaintext of messages, all big-endian. A question message is a list of ids, each with its {@link Question}; an
@@ -55,7 +55,7 @@ final class Messages {
     }
 
     static int getReplyLength(int directorySize) {
-        return OPENING + OpeningVerifier.getOpeningLength(Math.max(1, directorySize));
+        return OPENING + Proofs.getPaddedLength(Math.max(1, directorySize));
     }
 
     static int readShort(byte[] bytes, int offset) {

@@ -57,7 +57,7 @@ final class RelayedLookups implements SealedAnswerSource, LookupFrames.ResultLis
     }
 
     @Override
-    public boolean requestSealedAnswer(int prover, int epoch, long idHigh, long idLow, int tag) {
+    public boolean requestSealedAnswer(int prover, int epoch, long idHigh, long idLow, int prefixLength, int tag) {
         LookupQueue queue = batchQueue;
         if (queue == null) {
             queue = chooseQueue();
@@ -67,7 +67,7 @@ final class RelayedLookups implements SealedAnswerSource, LookupFrames.ResultLis
             batchQueue = queue;
             flushScheduler.run();
         }
-        if (queue.addLookup(ring, ring.addLookup(prover, epoch, idHigh, idLow, tag, clock.nowMillis))) {
+        if (queue.addLookup(ring, ring.addLookup(prover, epoch, idHigh, idLow, prefixLength, tag, clock.nowMillis))) {
             batchQueue = null;
         }
         return true;

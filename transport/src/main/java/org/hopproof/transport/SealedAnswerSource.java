@@ -36,11 +36,11 @@ public interface SealedAnswerSource {
     }
 
     /**
-     * Queues the lookup of the sealed answer with the 128-bit id in the bundle of the network {@code prover} for {@code
+     * Queues the lookup of the first {@code prefixLength} bytes of the sealed answer with the 128-bit id in the bundle of the network {@code prover} for {@code
      * epoch}. Returns true when the listener will get one outcome under the non-negative {@code tag}, never during this
      * call. Returns false when no connected relay serves sealed answers, or each is silent or has its 65,536 lookups.
      */
-    boolean requestSealedAnswer(int prover, int epoch, long idHigh, long idLow, int tag);
+    boolean requestSealedAnswer(int prover, int epoch, long idHigh, long idLow, int prefixLength, int tag);
 
     /**
      * Returns the number of outstanding lookups from which the caller should defer or refuse new requests: this event

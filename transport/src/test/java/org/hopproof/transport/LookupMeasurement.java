@@ -20,6 +20,7 @@ import org.hopproof.net.Transport;
 import org.hopproof.relay.Relay;
 import org.hopproof.relay.RelayNetwork;
 import org.hopproof.relay.bundle.Bundle;
+import org.hopproof.relay.bundle.BundleHeader;
 import org.hopproof.relay.bundle.BundleWriter;
 import org.hopproof.relay.link.QueueBudget;
 
@@ -140,7 +141,8 @@ public final class LookupMeasurement implements SealedAnswerSource.Listener {
         }
         for (pendingCount = 0; pendingCount < batchSize; pendingCount++) {
             int index = nextIndex++ & (DISTINCT_LOOKUP_COUNT - 1);
-            if (!source.requestSealedAnswer(provers[index], 1, ids[2 * index], ids[2 * index + 1], index)) {
+            if (!source.requestSealedAnswer(
+                    provers[index], 1, ids[2 * index], ids[2 * index + 1], BundleHeader.MAX_SEALED_LENGTH, index)) {
                 hostLoop.execute(() -> onSealedMiss(index, false));
             }
         }

@@ -147,7 +147,7 @@ class LookupOverloadTest implements SealedAnswerSource.Listener {
             }
             int tag = nextTag++;
             startMillisByTag.put(tag, nowMillis);
-            if (!lookups.requestSealedAnswer(tag, 1, 0, 0, tag)) {
+            if (!lookups.requestSealedAnswer(tag, 1, 0, 0, 0, tag)) {
                 onSealedMiss(tag, false);
             }
         }

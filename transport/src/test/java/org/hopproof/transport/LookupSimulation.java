@@ -378,7 +378,7 @@ final class LookupSimulation {
             while (!deferredTags.isEmpty() && openCount < maxOpenCount) {
                 int tag = deferredTags.dequeueInt();
                 openCount++;
-                if (!lookups.requestSealedAnswer(0, 1, 0, 0, tag)) {
+                if (!lookups.requestSealedAnswer(0, 1, 0, 0, 0, tag)) {
                     onSealedMiss(tag, false);
                 }
             }

@@ -132,7 +132,7 @@ class SealedLookupTest implements SealedAnswerSource.Listener {
     private CompletableFuture<String> requestAnswer(int epoch, long idHigh, long idLow) {
         CompletableFuture<String> outcome = new CompletableFuture<String>().orTimeout(60, TimeUnit.SECONDS);
         outcomes.add(outcome);
-        if (!source.requestSealedAnswer(PROVER, epoch, idHigh, idLow, outcomes.size() - 1)) {
+        if (!source.requestSealedAnswer(PROVER, epoch, idHigh, idLow, bundle.getSealedLength(), outcomes.size() - 1)) {
             outcome.complete(REFUSED);
         }
         return outcome;

@@ -19,7 +19,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiFunction;
-import org.hopproof.core.commitment.OpeningVerifier;
+import org.hopproof.core.proof.Proofs;
 import org.hopproof.core.verdict.Reason;
 import org.hopproof.log.directory.Directory;
 import org.hopproof.log.directory.HostRoute;
@@ -37,7 +37,7 @@ import org.hopproof.transport.TransportStatus.RelayStatus;
 final class TransportFixture implements AutoCloseable {
     /** An answer's token repeats the question's subject, so that a reply to the wrong question shows. */
     static final QuestionHandler ECHO = (question, writer) -> {
-        byte[] opening = new byte[OpeningVerifier.getOpeningLength(1)];
+        byte[] opening = new byte[Proofs.getPaddedLength(1)];
         Arrays.fill(opening, (byte) 0x5A);
         writer.writeAnswer(
                 question.id, question.subject, new byte[AnswerListener.PEER_FIELDS_LENGTH], opening, 0, opening.length);

@@ -107,12 +107,13 @@ class SealedAnswerTest extends SimulationTestBase {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"provider byte", "peer key", "length", "missing", "awaited"})
+    @ValueSource(strings = {"provider byte", "peer key", "sibling", "length", "missing", "awaited"})
     void relayFaultCausesOnlyLiveQuestions(String fault) {
         federation.relay.isAwaited = fault.equals("awaited");
         federation.relay.answerFilter = answer -> switch (fault) {
             case "provider byte" -> flipBit(answer, 0);
-            case "peer key" -> flipBit(answer, answer.length - 1);
+            case "peer key" -> flipBit(answer, 1);
+            case "sibling" -> flipBit(answer, answer.length - 1);
             case "length" -> Arrays.copyOf(answer, 100_000);
             default -> null;
         };

@@ -3,14 +3,18 @@ package org.hopproof.verifier;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
-import org.hopproof.core.commitment.CommitmentTree;
-import org.hopproof.core.commitment.Leaves;
 import org.hopproof.core.commitment.OwnCommitment;
 import org.hopproof.core.commitment.PeerClaims;
+import org.hopproof.core.crypto.LaneSelector;
 import org.hopproof.core.crypto.Sha256;
 import org.hopproof.core.policy.Policy;
+import org.hopproof.core.proof.TieredTree;
+import org.hopproof.core.proof.TreeSpec;
+import org.hopproof.core.sealed.AnswerSealer;
+import org.hopproof.core.sealed.TokenKind;
 import org.hopproof.log.directory.Directory;
 import org.hopproof.log.directory.NetworkKeys;
 import org.hopproof.transport.Question;
@@ -31,20 +35,20 @@ final class SimulatedProver {
     /** Whether the transport refuses the questions to this prover as back pressure. */
     boolean isWindowFull;
 
-    private record OwnTree(Policy policy, CommitmentTree tree, Directory directory) implements OwnCommitment {
+    private record OwnTree(Policy policy, TieredTree tree, Directory directory) implements OwnCommitment {
         @Override
         public int getEpoch() {
-            return tree.getLeaves().epoch();
+            return tree.getSpec().epoch();
         }
 
         @Override
         public int getLeafCount() {
-            return tree.getLeaves().leafCount();
+            return tree.getSpec().leafCount();
         }
 
         @Override
         public boolean excludesOutsideProviders() {
-            return createOpening(directory.findIndex(policy.asn()))[0] == 1;
+            return tree.getSpec().excludesOutsideProviders();
         }
 
         @Override
@@ -54,7 +58,9 @@ final class SimulatedProver {
 
         @Override
         public byte[] createOpening(int subjectIndex) {
-            return tree.createOpening(subjectIndex, directory::getAsn);
+            return Arrays.copyOf(
+                    tree.createProof(subjectIndex, directory::getAsn),
+                    tree.createAddress().setSubject(0, subjectIndex).getProofLength());
         }
 
         @Override
@@ -81,8 +87,9 @@ final class SimulatedProver {
     private Policy policy;
     private OwnTree ownCommitment;
     private final Map<Integer, byte[]> openings = new HashMap<>();
+    private final Map<ByteBuffer, byte[]> sealedAnswers = new HashMap<>();
     private final PeerClaims claims = new PeerClaims();
-    private CommitmentTree tree;
+    private TieredTree tree;
 
     static long getLinkToken(int asn, int neighbor) {
         return (long) asn << 24 | neighbor;
@@ -96,26 +103,46 @@ final class SimulatedProver {
 
     /** Builds the next tree and returns its root. */
     byte[] buildTree(Policy policy, int epoch, Directory directory) {
-        byte[] seed = ByteBuffer.allocate(Leaves.SEED_LENGTH)
+        byte[] seed = ByteBuffer.allocate(TreeSpec.SEED_LENGTH)
                 .putInt(policy.asn())
                 .putInt(epoch)
                 .array();
         this.policy = policy;
         boolean hasClaim = IntStream.of(policy.providers()).allMatch(asn -> directory.findIndex(asn) >= 0);
-        int[] flaggedAsns = IntStream.concat(
-                        IntStream.of(policy.providers()), hasClaim ? IntStream.of(policy.asn()) : IntStream.empty())
-                .toArray();
-        tree = CommitmentTree.build(
-                new Leaves(
+        tree = TieredTree.build(
+                new TreeSpec(
                         policy.asn(),
+                        directory.findIndex(policy.asn()),
                         epoch,
+                        directory.getCurrentShape(),
                         directory.getSize(),
                         seed,
-                        findIndices(flaggedAsns, directory),
-                        findIndices(policy.peers(), directory)),
-                directory::getAsn);
+                        findIndices(policy.providers(), directory),
+                        findIndices(policy.peers(), directory),
+                        hasClaim),
+                directory::getAsn,
+                TieredTree.SMALL_SUBTREE_HEIGHT);
         openings.clear();
+        sealedAnswers.clear();
         return tree.getRoot();
+    }
+
+    /** Returns the bundle entry with {@code id}, or null. Every subject has one. */
+    byte[] findSealedAnswer(byte[] id, Directory directory) {
+        if (sealedAnswers.isEmpty()) {
+            List<AnswerSealer.Request> requests = IntStream.range(
+                            0, tree.getSpec().leafCount())
+                    .mapToObj(index -> new AnswerSealer.Request(
+                            index,
+                            TokenKind.LINK,
+                            getLinkToken(policy.asn(), directory.getAsn(index)),
+                            SimulatedRelay.getSecondHalf(policy.asn(), directory.getAsn(index))))
+                    .toList();
+            new AnswerSealer(LaneSelector.Mode.SCALAR)
+                    .sealAnswers(tree, directory::getAsn, requests)
+                    .forEach(entry -> sealedAnswers.put(ByteBuffer.wrap(entry.id()), entry.ciphertext()));
+        }
+        return sealedAnswers.get(ByteBuffer.wrap(id));
     }
 
     /** Adopts a policy that differs only in its customers, without a new epoch. */
@@ -140,7 +167,7 @@ final class SimulatedProver {
     /** Returns the peer fields followed by the opening. */
     byte[] createAnswer(Question question, Directory directory) {
         int index = directory.findIndex(question.subject);
-        byte[] opening = openings.computeIfAbsent(index, unused -> tree.createOpening(index, directory::getAsn));
+        byte[] opening = openings.computeIfAbsent(index, unused -> tree.createProof(index, directory::getAsn));
         byte[] peerKey = tree.findPeerKey(index);
         byte[] claim = Arrays.copyOf(
                 Sha256.hash(ByteBuffer.allocate(Long.BYTES)

@@ -8,7 +8,7 @@ import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.UnaryOperator;
 import org.hopproof.core.commitment.OwnCommitment;
-import org.hopproof.core.sealed.SealedAnswerCipher;
+import org.hopproof.core.sealed.LookupIdBatch;
 import org.hopproof.log.directory.Directory;
 import org.hopproof.transport.SealedAnswerSource;
 
@@ -48,7 +48,8 @@ final class SimulatedRelay implements SealedAnswerSource.Factory {
             }
 
             @Override
-            public boolean requestSealedAnswer(int prover, int epoch, long idHigh, long idLow, int tag) {
+            public boolean requestSealedAnswer(
+                    int prover, int epoch, long idHigh, long idLow, int prefixLength, int tag) {
                 if (!isConnected) {
                     return false;
                 }
@@ -56,10 +57,11 @@ final class SimulatedRelay implements SealedAnswerSource.Factory {
                 byte[] answer = findAnswer(
                         prover,
                         epoch,
-                        ByteBuffer.allocate(SealedAnswerCipher.ID_LENGTH)
+                        ByteBuffer.allocate(LookupIdBatch.ID_LENGTH)
                                 .putLong(idHigh)
                                 .putLong(idLow)
-                                .array());
+                                .array(),
+                        prefixLength);
                 eventLoop.schedule(() -> deliverOutcome(listener, tag, answer), delayMillis, TimeUnit.MILLISECONDS);
                 return true;
             }
@@ -78,7 +80,7 @@ final class SimulatedRelay implements SealedAnswerSource.Factory {
         listener.onSealedBatchEnd();
     }
 
-    private byte[] findAnswer(int prover, int epoch, byte[] id) {
+    private byte[] findAnswer(int prover, int epoch, byte[] id, int prefixLength) {
         Directory directory = federation.log.getDirectory();
         OwnCommitment commitment = federation.provers.get(prover).findCommitment(epoch, directory);
         if (commitment == null
@@ -86,28 +88,7 @@ final class SimulatedRelay implements SealedAnswerSource.Factory {
                 || unsealedAsns.contains(prover)) {
             return null;
         }
-        SealedAnswerCipher cipher = new SealedAnswerCipher();
-        byte[] idAndKey = new byte[id.length + SealedAnswerCipher.KEY_LENGTH];
-        for (int index = 0; index < commitment.getLeafCount(); index++) {
-            int subject = directory.getAsn(index);
-            cipher.deriveIdAndKey(
-                    SimulatedProver.getLinkToken(prover, subject),
-                    getSecondHalf(prover, subject),
-                    prover,
-                    subject,
-                    directory.getRoot(directory.findIndex(prover)),
-                    idAndKey,
-                    0);
-            if (Arrays.equals(id, Arrays.copyOf(idAndKey, id.length))) {
-                byte[] sealed = new byte[SealedAnswerCipher.getSealedLength(commitment.getLeafCount())];
-                byte[] peerKey = commitment.findPeerKey(index);
-                ByteBuffer plaintext = ByteBuffer.allocate(sealed.length)
-                        .put(commitment.createOpening(index))
-                        .put(peerKey == null ? new byte[0] : peerKey);
-                cipher.applyKeyStream(idAndKey, id.length, plaintext.array(), 0, sealed.length, sealed, 0);
-                return answerFilter.apply(sealed);
-            }
-        }
-        return null;
+        byte[] entry = federation.provers.get(prover).findSealedAnswer(id, directory);
+        return entry == null ? null : answerFilter.apply(Arrays.copyOf(entry, prefixLength));
     }
 }

@@ -290,7 +290,7 @@ public final class FederationCommand {
                 Base64.getEncoder().encodeToString(directory.getSigningKey(index)),
                 hosts.stream().filter(Host::committer).findFirst().orElse(null),
                 hosts,
-                directory.getEpoch(index),
+                directory.getRoot(index).length == 0 ? 0 : directory.getLastEpoch(index),
                 directory.getLeafCount(index),
                 HexFormat.of().formatHex(directory.getRoot(index)));
         report.printReport(

@@ -20,7 +20,7 @@ public interface OwnCommitment {
      */
     boolean excludesOutsideProviders();
 
-    /** Returns a copy of the opening, which is empty if the subject was listed after this commitment. */
+    /** Returns a copy of the proof without padding, which is empty if the subject was listed after this commitment. */
     byte[] createOpening(int subjectIndex);
 
     /** Returns the preimage of the subject's peer lock, or null if the subject is not a peer. */

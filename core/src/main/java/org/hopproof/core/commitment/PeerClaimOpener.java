@@ -7,6 +7,8 @@ import static org.hopproof.core.commitment.PeerClaims.RELEASED_VALUE_OFFSET;
 
 import java.util.Arrays;
 import org.hopproof.core.commitment.PeerClaims.Release;
+import org.hopproof.core.proof.LeafAddress;
+import org.hopproof.core.proof.PeerLocks;
 
 /**
  * Opens the peer claims in the two {@code not_provider} answers about one link, without allocation. Not thread-safe:
@@ -14,7 +16,7 @@ import org.hopproof.core.commitment.PeerClaims.Release;
  */
 public final class PeerClaimOpener {
     /** The length of a claim: an answer's peer fields followed by its leaf's peer lock. */
-    public static final int CLAIM_LENGTH = FIELDS_LENGTH + OpeningVerifier.LOCK_LENGTH;
+    public static final int CLAIM_LENGTH = FIELDS_LENGTH + PeerLocks.DETACHED_LENGTH;
 
     /** A bit of the result of {@link #openClaims}: the first end has committed the second as its peer. */
     public static final int FIRST_IS_PEER = 1;
@@ -26,18 +28,13 @@ public final class PeerClaimOpener {
     public static final int WITHHELD = 4;
 
     private final PeerClaims claims = new PeerClaims();
-    private final OpeningVerifier verifier = new OpeningVerifier();
+    private final PeerLocks locks = new PeerLocks();
     private final byte[] peerKeys = new byte[2 * KEY_LENGTH];
 
-    /** Fills {@code claim} from the peer fields at {@code offset} and the verified opening that follows them. */
-    public static void copyClaim(byte[] answer, int offset, byte[] claim) {
+    /** Fills {@code claim} from the peer fields at {@code offset} and the verified proof that follows them. */
+    public static void copyClaim(LeafAddress address, byte[] answer, int offset, byte[] claim) {
         System.arraycopy(answer, offset, claim, 0, FIELDS_LENGTH);
-        System.arraycopy(
-                answer,
-                OpeningVerifier.getPeerLockOffset(offset + FIELDS_LENGTH),
-                claim,
-                FIELDS_LENGTH,
-                OpeningVerifier.LOCK_LENGTH);
+        PeerLocks.detachLock(address, answer, offset + FIELDS_LENGTH, claim, FIELDS_LENGTH);
     }
 
     /** Returns whether the end released both pads, as it does for a valid link token. */
@@ -72,6 +69,6 @@ public final class PeerClaimOpener {
 
     private boolean openClaim(byte[] claim, int prover, int subject, int keyOffset) {
         claims.applyPad(claim, MASKED_KEY_OFFSET, prover, subject, peerKeys, keyOffset);
-        return verifier.verifyPeerKey(claim, FIELDS_LENGTH, peerKeys, keyOffset);
+        return locks.verifyDetachedLock(claim, FIELDS_LENGTH, peerKeys, keyOffset);
     }
 }

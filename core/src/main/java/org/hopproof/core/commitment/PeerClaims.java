@@ -31,6 +31,9 @@ public final class PeerClaims {
     public static final int RELEASED_VALUE_OFFSET = MASKED_KEY_OFFSET + KEY_LENGTH;
     public static final int FIELDS_LENGTH = RELEASED_VALUE_OFFSET + KEY_LENGTH;
 
+    private static final byte DECOY_TAG = 0x14;
+    private static final byte SHARE_TAG = 0x15;
+    private static final byte PAD_TAG = 0x16;
     private static final byte[] ZERO_VALUE = new byte[KEY_LENGTH];
 
     private final Sha256 sha256 = new Sha256();
@@ -45,7 +48,7 @@ public final class PeerClaims {
      */
     public static byte[] deriveDecoySecret(byte[] decoyKey, byte[] proverPublicKey, byte[] subjectPublicKey) {
         return Sha256.hash(ByteBuffer.allocate(1 + decoyKey.length + proverPublicKey.length + subjectPublicKey.length)
-                .put(TreeHasher.DECOY_TAG)
+                .put(DECOY_TAG)
                 .put(decoyKey)
                 .put(proverPublicKey)
                 .put(subjectPublicKey)
@@ -66,7 +69,7 @@ public final class PeerClaims {
         int ownOffset = getHalfOffset(prover, subject);
         int firstEnd = 1 + SECRET_LENGTH + Integer.BYTES;
         int secondEnd = firstEnd + 2 * Integer.BYTES;
-        shareInput[0] = TreeHasher.SHARE_TAG;
+        shareInput[0] = SHARE_TAG;
         System.arraycopy(claim, claimOffset, shareInput, 1, SECRET_LENGTH);
         Sha256.INT.set(shareInput, 1 + SECRET_LENGTH, querier);
         writeEnd(ownOffset == 0 ? firstEnd : secondEnd, prover, proverEpoch);
@@ -90,7 +93,7 @@ public final class PeerClaims {
 
     /** Computes both pads from the two shares. */
     void derivePads(byte[] firstShare, int firstOffset, byte[] secondShare, int secondOffset) {
-        padInput[0] = TreeHasher.PAD_TAG;
+        padInput[0] = PAD_TAG;
         writeXor(firstShare, firstOffset, secondShare, secondOffset, padInput, 1);
         sha256.hash(padInput, 0, padInput.length, pads, 0);
     }

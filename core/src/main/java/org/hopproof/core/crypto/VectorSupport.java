@@ -3,6 +3,7 @@ package org.hopproof.core.crypto;
 import com.sun.management.ThreadMXBean;
 import java.lang.management.ManagementFactory;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
 import org.hopproof.simd.VectorBlake3;
 
@@ -29,6 +30,8 @@ public final class VectorSupport {
     private static final int MAX_ROUND_COUNT = 6_000;
     private static final long PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
+    private static final AtomicBoolean IS_WARM_UP_STARTED = new AtomicBoolean();
+
     private static volatile boolean isCompiled;
 
     private VectorSupport() {}
@@ -42,9 +45,18 @@ public final class VectorSupport {
         return isCompiled;
     }
 
+    /** Starts {@link #warmUp} on a thread of its own, unless an earlier call has. */
+    public static void startWarmUp() {
+        if (LANE_COUNT > 1 && !IS_WARM_UP_STARTED.getAndSet(true)) {
+            Thread thread = new Thread(VectorSupport::warmUp, "vector-warm-up");
+            thread.setDaemon(true);
+            thread.start();
+        }
+    }
+
     /**
-     * Runs the vector code until it is compiled, and returns whether it is. This takes about a second, so call it on a
-     * thread of its own. In a JVM that never compiles the code, it gives up after a minute or on an interrupt.
+     * Runs the vector code until it is compiled, and returns whether it is. This takes about a second.
+     * In a JVM that never compiles the code, it gives up after a minute or on an interrupt.
      */
     public static boolean warmUp() {
         if (LANE_COUNT == 1) {

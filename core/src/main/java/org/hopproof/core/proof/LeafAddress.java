@@ -43,6 +43,12 @@ public final class LeafAddress {
         return this;
     }
 
+    /** Makes this an address without a leaf. */
+    public LeafAddress clearSubject() {
+        position = TreeShape.NO_POSITION;
+        return this;
+    }
+
     public void copyFrom(LeafAddress other) {
         network = other.network;
         epoch = other.epoch;

@@ -65,6 +65,12 @@ public final class ProofBatch {
         return index;
     }
 
+    /** Checks one proof without a peer key. The batch must be empty. */
+    public boolean verifyProof(LeafAddress address, byte[] bytes, int offset, int length) {
+        addProof(address, false, bytes, offset, length);
+        return verifyProofs() == 1;
+    }
+
     /** Takes an index for a proof that the caller has already rejected. */
     public int addRejectedProof() {
         if (size == CAPACITY) {

@@ -11,10 +11,22 @@ public final class LookupIdBatch {
     public static final int CAPACITY = KeyStreamBatch.CAPACITY;
     public static final int ID_LENGTH = 16;
 
+    private static final ThreadLocal<LookupIdBatch> SINGLE_BATCH =
+            ThreadLocal.withInitial(() -> new LookupIdBatch(LaneSelector.Mode.SCALAR));
+
     private final KeyStreamBatch streams;
 
     public LookupIdBatch(LaneSelector.Mode mode) {
         streams = new KeyStreamBatch(mode);
+    }
+
+    /** Derives one id, and allocates. */
+    public static byte[] deriveId(LeafAddress address, TokenKind kind, long firstHalf, long secondHalf) {
+        byte[] id = new byte[ID_LENGTH];
+        LookupIdBatch batch = SINGLE_BATCH.get();
+        batch.addLookup(address, kind, firstHalf, secondHalf, id, 0);
+        batch.writeIds();
+        return id;
     }
 
     public int getSize() {

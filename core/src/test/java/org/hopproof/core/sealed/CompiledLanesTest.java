@@ -25,7 +25,6 @@ import org.junit.jupiter.params.provider.CsvSource;
  * its vectors, which would turn the lanes off and change no result.
  */
 class CompiledLanesTest {
-    private static final String VECTOR_MODULE = "--add-modules=jdk.incubator.vector";
 
     /** Prints whether the lanes are on, and the bytes that deriving and opening a full batch allocated. */
     public static void main(String[] arguments) {
@@ -79,7 +78,6 @@ class CompiledLanesTest {
         assertThat(runMain(
                         "@../packaging/conf/compiler.jvm.options",
                         "@../packaging/conf/" + profile + ".jvm.options",
-                        VECTOR_MODULE,
                         "-XX:MaxVectorSize=" + Math.min(maxVectorSize, Integer.BYTES * VectorSupport.getLaneCount()),
                         "-Xbatch"))
                 .isEqualTo("true 0");

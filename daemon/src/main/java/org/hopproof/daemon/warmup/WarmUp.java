@@ -83,7 +83,6 @@ public final class WarmUp implements AutoCloseable {
         }
         if (!isStarted) {
             isStarted = true;
-            VectorCalibration.startCalibration(finished);
             Thread thread = new Thread(this::runLogged, "warm-up");
             thread.setDaemon(true);
             thread.start();

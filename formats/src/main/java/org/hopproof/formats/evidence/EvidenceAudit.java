@@ -19,8 +19,6 @@ import java.util.List;
 import java.util.Set;
 import org.hopproof.core.BadInputException;
 import org.hopproof.core.Labels;
-import org.hopproof.core.commitment.OpeningVerifier;
-import org.hopproof.core.commitment.PeerClaims;
 import org.hopproof.core.path.Asn;
 import org.hopproof.core.path.NormalizedPath;
 import org.hopproof.core.path.Role;
@@ -98,7 +96,7 @@ public final class EvidenceAudit {
     }
 
     private final LogHistory history;
-    private final OpeningVerifier openings = new OpeningVerifier();
+    private final ProofChecker checker;
     private final List<String> failures = new ArrayList<>();
     private final List<Finding> findings = new ArrayList<>();
     private long resultCount;
@@ -110,6 +108,7 @@ public final class EvidenceAudit {
 
     private EvidenceAudit(LogHistory history) {
         this.history = history;
+        checker = new ProofChecker(history.getDirectory());
     }
 
     /** Writes the fields that an audit needs beside those of a result with evidence. */
@@ -341,6 +340,7 @@ public final class EvidenceAudit {
             return false;
         }
         String name = "the answer of " + Asn.format(asn) + " about " + Asn.format(subject) + " in epoch " + epoch;
+        require(asn != subject, name + " is a provider claim, and proves no hop");
         require(epochs.getOrDefault(asn, epoch) == epoch, "it cites two epochs of " + Asn.format(asn));
         epochs.put(asn, epoch);
         LogHistory.Commitment commitment = history.findCommitment(asn, epoch);
@@ -360,28 +360,12 @@ public final class EvidenceAudit {
                         candidate.asn() == asn && candidate.subject() == leafSubject && candidate.epoch() == epoch)
                 .findFirst()
                 .orElseThrow(() -> new MismatchException(name + " has no proof"));
-        byte[] opening = proof.opening();
+        require(checker.matchesRoot(proof, commitment), name + " does not match the root in the log");
         require(
-                openings.verifyOpening(
-                        asn,
-                        epoch,
-                        leafSubject,
-                        history.getDirectory().findIndex(leafSubject),
-                        commitment.leafCount(),
-                        commitment.root(),
-                        opening,
-                        0,
-                        opening.length),
-                name + " does not match the root in the log");
-        require(
-                OpeningVerifier.isProvider(opening, 0) == (answer == Answer.PROVIDER || !hasLeaf),
+                ProofChecker.isProvider(proof) == (answer == Answer.PROVIDER || !hasLeaf),
                 name + " is not what its proof shows");
-        byte[] peerKey = proof.peerKey();
         require(
-                answer != Answer.PEER
-                        || (peerKey != null
-                                && peerKey.length == PeerClaims.KEY_LENGTH
-                                && openings.verifyPeerKey(opening, OpeningVerifier.getPeerLockOffset(0), peerKey, 0)),
+                answer != Answer.PEER || checker.hasValidPeerKey(proof, commitment),
                 name + " has no key that opens its peer claim");
         proofCount++;
         return true;

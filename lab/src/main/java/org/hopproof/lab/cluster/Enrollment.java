@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletionException;
 import java.util.stream.IntStream;
+import org.hopproof.lab.topology.ShapeSample;
 import org.hopproof.lab.topology.Topology;
 import org.hopproof.log.client.LogClient;
 import org.hopproof.log.client.RemoteLogClient;
@@ -26,7 +27,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The federation operator's first step: list the relays and every ASN, and admit every member. The commands are
+ * The federation operator's first step: list the relays and every ASN, set the shape, and admit every member. The commands are
  * signed at provisioning and kept, with the federation key, in the directory of the first log replica, whose process
  * appends them once the log is up.
  */
@@ -62,6 +63,8 @@ record Enrollment(ProcessDirectory directory) {
             commands.add(Commands.addRelays(empty, federationKey, relays));
         }
         commands.addAll(Commands.listAsns(empty, federationKey, topology.getAsns()));
+        commands.add(
+                Commands.setShape(empty.applyCommands(commands), federationKey, ShapeSample.rankProviders(topology)));
         commands.addAll(Commands.admit(empty, federationKey, admissions));
 
         federationKey.save(getFederationKeyFile());

@@ -5,9 +5,11 @@ import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.TreeMap;
-import org.hopproof.core.crypto.Sha256;
 import org.hopproof.core.policy.Policy;
-import org.hopproof.core.sealed.SealedAnswerCipher;
+import org.hopproof.core.proof.LeafAddress;
+import org.hopproof.core.proof.TreeShape;
+import org.hopproof.core.sealed.LookupIdBatch;
+import org.hopproof.core.sealed.TokenKind;
 import org.hopproof.lab.cluster.LinkToken;
 import org.hopproof.lab.collusion.CollusionReport.BundleAnalysis;
 import org.hopproof.lab.topology.Topology;
@@ -21,7 +23,6 @@ final class BundleArchive {
     private static final int BLOCK_LENGTH = 16;
 
     private final Map<Integer, TreeMap<Integer, Entry>> entriesByProverAndEpoch = new HashMap<>();
-    private final SealedAnswerCipher cipher = new SealedAnswerCipher();
 
     void addBundle(Bundle bundle, byte[] root) {
         entriesByProverAndEpoch
@@ -71,10 +72,17 @@ final class BundleArchive {
     }
 
     private boolean hasAnswer(Entry entry, int subject, long firstHalf, long secondHalf) {
-        ByteBuffer id = ByteBuffer.allocate(Sha256.LENGTH);
-        cipher.deriveIdAndKey(
-                firstHalf, secondHalf, entry.bundle.getHeader().getProver(), subject, entry.root, id.array(), 0);
+        ByteBuffer id = ByteBuffer.wrap(
+                deriveId(entry.bundle.getHeader().getProver(), subject, entry.root, firstHalf, secondHalf));
         return entry.bundle.findEntry(id.getLong(), id.getLong()) >= 0;
+    }
+
+    /** An id depends on no other value of the leaf's address. */
+    static byte[] deriveId(int prover, int subject, byte[] root, long firstHalf, long secondHalf) {
+        LeafAddress address = new LeafAddress()
+                .setTree(prover, 0, TreeShape.UNRANKED, 1, root, 0)
+                .setSubject(subject, 0);
+        return LookupIdBatch.deriveId(address, TokenKind.LINK, firstHalf, secondHalf);
     }
 
     /** Random blocks never repeat. Plaintext, a reused key stream, and ids or padding that outlast an epoch do. */

@@ -11,10 +11,10 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.hopproof.core.commitment.OpeningVerifier;
 import org.hopproof.core.commitment.PeerClaimOpener;
 import org.hopproof.core.commitment.PeerClaims.Release;
 import org.hopproof.core.path.Role;
+import org.hopproof.core.proof.Proofs;
 import org.hopproof.formats.text.PolicyChange;
 import org.hopproof.formats.text.PolicyList;
 import org.hopproof.lab.collusion.Provers.LinkObservation;
@@ -97,7 +97,7 @@ final class LabProvers implements Provers {
     }
 
     static boolean isProvider(Reply reply) {
-        return reply.isAnswered() && OpeningVerifier.isProvider(reply.bytes(), FIELDS_LENGTH);
+        return reply.isAnswered() && Proofs.isProvider(reply.bytes(), FIELDS_LENGTH);
     }
 
     private static Observation classifyReply(Reply reply, Map<Integer, Set<Integer>> newCharges) {
@@ -122,10 +122,10 @@ final class LabProvers implements Provers {
                         != 0);
     }
 
-    private static byte[] copyClaim(Reply reply, Release release) {
+    private byte[] copyClaim(Reply reply, Release release) {
         byte[] claim = new byte[PeerClaimOpener.CLAIM_LENGTH];
         if (reply.isAnswered()) {
-            PeerClaimOpener.copyClaim(reply.bytes(), 0, claim);
+            PeerClaimOpener.copyClaim(testbed.client.locateLeaf(reply.question()), reply.bytes(), 0, claim);
         }
         claim[0] = (byte) release.ordinal();
         return claim;

@@ -9,6 +9,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.hopproof.core.Labels;
+import org.hopproof.core.proof.LeafAddress;
 import org.hopproof.core.verdict.Reason;
 import org.hopproof.lab.cluster.Lab;
 import org.hopproof.lab.cluster.MemberEndpoint;
@@ -62,6 +63,12 @@ final class QuestionClient implements AutoCloseable {
     Directory syncDirectory() {
         directory = endpoint.getMirror().syncNow().join().directory();
         return directory;
+    }
+
+    /** Returns the leaf that a question for the current epoch is about. */
+    LeafAddress locateLeaf(Question question) {
+        Directory known = directory;
+        return known.locateLeaf(known.findIndex(question.prover), known.findIndex(question.subject), new LeafAddress());
     }
 
     /** Returns a question without tokens for the current epochs. */

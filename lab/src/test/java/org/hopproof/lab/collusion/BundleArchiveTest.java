@@ -3,9 +3,9 @@ package org.hopproof.lab.collusion;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.Random;
 import org.hopproof.core.crypto.Sha256;
 import org.hopproof.core.policy.Policy;
-import org.hopproof.core.sealed.SealedAnswerCipher;
 import org.hopproof.lab.cluster.LinkToken;
 import org.hopproof.lab.topology.Topology;
 import org.hopproof.log.directory.SigningKey;
@@ -47,15 +47,13 @@ class BundleArchiveTest {
 
     private void addBundle(int epoch, long secondHalf, boolean isEncrypted, int entryCount) {
         byte[] root = Sha256.hash(new byte[] {(byte) epoch});
-        byte[] idAndKey = new byte[Sha256.LENGTH];
+        byte[] id = BundleArchive.deriveId(1, 2, root, TOKEN.firstHalf(), secondHalf);
         byte[] answer = new byte[64];
-        SealedAnswerCipher cipher = new SealedAnswerCipher();
-        cipher.deriveIdAndKey(TOKEN.firstHalf(), secondHalf, 1, 2, root, idAndKey, 0);
         if (isEncrypted) {
-            cipher.applyKeyStream(idAndKey, SealedAnswerCipher.ID_LENGTH, answer.clone(), 0, answer.length, answer, 0);
+            new Random(epoch).nextBytes(answer);
         }
         BundleWriter writer = new BundleWriter(1, epoch, root, answer.length, entryCount);
-        writer.addEntry(idAndKey, 0, answer, 0);
+        writer.addEntry(id, 0, answer, 0);
         SigningKey key = SigningKey.generate();
         archive.addBundle(writer.buildBundle(root, key, key.getPublicKey()), root);
     }

@@ -9,7 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.hopproof.core.Labels;
-import org.hopproof.core.commitment.OpeningVerifier;
+import org.hopproof.core.proof.Proofs;
 import org.hopproof.core.verdict.Reason;
 import org.hopproof.lab.cluster.ProcessKind;
 import org.hopproof.log.client.InMemoryLog;
@@ -189,7 +189,7 @@ public final class RestartSimulation {
 
         private void answerQuestion(Question question, AnswerWriter writer) {
             if (isReady) {
-                byte[] opening = new byte[OpeningVerifier.getOpeningLength(1)];
+                byte[] opening = new byte[Proofs.getPaddedLength(1)];
                 writer.writeAnswer(question.id, 0, new byte[PEER_FIELDS_LENGTH], opening, 0, opening.length);
             } else {
                 writer.writeRefusal(question.id, Refusal.UNAVAILABLE);

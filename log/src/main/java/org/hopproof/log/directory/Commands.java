@@ -248,10 +248,10 @@ public final class Commands {
         return sign(directory, keys, new Operation.Commit(asn, fence, epoch, shapeNumber, leafCount, root));
     }
 
-    /** Commits a root of format 1. */
+    /** Commits a root with the current shape of {@code directory}. */
     public static Command commit(
             Directory directory, int asn, NetworkKeys keys, int epoch, int leafCount, byte[] root) {
-        return commit(directory, asn, keys, epoch, Operation.Commit.FORMAT_1, leafCount, root);
+        return commit(directory, asn, keys, epoch, directory.getCurrentShape().getNumber(), leafCount, root);
     }
 
     /**

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
 import org.hopproof.core.BadInputException;
+import org.hopproof.core.proof.LeafAddress;
 import org.hopproof.core.proof.TreeShape;
 import org.hopproof.net.Address;
 import org.hopproof.net.Binary;
@@ -67,7 +68,7 @@ public final class Directory {
         memberCount = editor.memberCount;
         networks = editor.buildNetworks();
         asns = editor.buildColumn(base -> base.asns, NetworkRecord::asn);
-        epochs = editor.buildColumn(base -> base.epochs, NetworkRecord::getEpoch);
+        epochs = editor.buildColumn(base -> base.epochs, network -> network.shapeNumber() < 0 ? 0 : network.getEpoch());
         memberStates = editor.buildColumn(
                 base -> base.memberStates,
                 network -> network.isMember() ? Long.hashCode(network.securitySequence()) << 1 | 1 : 0);
@@ -182,7 +183,7 @@ public final class Directory {
         return networks[index].isMember();
     }
 
-    /** Returns the current epoch, or 0 for a network that has no commitment, is no member or is revoked. */
+    /** Returns the current epoch, or 0 for a network that has no commitment of format 2, is no member or is revoked. */
     public int getEpoch(int index) {
         return epochs[index];
     }
@@ -201,6 +202,20 @@ public final class Directory {
         return shapes.findShape(proverRows[ROW_WIDTH * index + SLOT_COUNT + 1]);
     }
 
+    /** Sets {@code address} to the leaf of a subject in the current commitment of the network at {@code index}. It may have none. */
+    public LeafAddress locateLeaf(int index, int subjectIndex, LeafAddress address) {
+        TreeShape shape = findRootShape(index);
+        return shape == null || subjectIndex < 0 || subjectIndex >= asns.length
+                ? address.clearSubject()
+                : address.setTree(asns[index], epochs[index], shape, getLeafCount(index), roots[index], 0)
+                        .setSubject(asns[subjectIndex], subjectIndex);
+    }
+
+    /** Returns whether both directories have the same shapes. */
+    public boolean hasSameShapes(Directory other) {
+        return shapes.hasSameNumbers(other.shapes);
+    }
+
     /** Returns the shape for a new commitment. */
     public TreeShape getCurrentShape() {
         return shapes.getCurrentShape();
@@ -211,7 +226,7 @@ public final class Directory {
         return shapes.findShape(shapeNumber);
     }
 
-    /** Returns the current root, which is empty when {@link #getEpoch} is 0. */
+    /** Returns the current root, of either format, which is empty if there is none. */
     public byte[] getRoot(int index) {
         return roots[index];
     }

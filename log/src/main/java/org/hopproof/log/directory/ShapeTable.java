@@ -3,6 +3,8 @@ package org.hopproof.log.directory;
 import io.netty.buffer.ByteBuf;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.function.IntUnaryOperator;
@@ -57,6 +59,10 @@ final class ShapeTable {
             }
         }
         return number == 0 ? TreeShape.UNRANKED : null;
+    }
+
+    boolean hasSameNumbers(ShapeTable other) {
+        return Arrays.equals(shapes, other.shapes, Comparator.comparingInt(TreeShape::getNumber));
     }
 
     /** The previous shape stays for a commit from a mirror that lacks {@code current}. */

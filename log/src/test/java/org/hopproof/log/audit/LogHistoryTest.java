@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import org.hopproof.core.BadInputException;
 import org.hopproof.core.crypto.Sha256;
+import org.hopproof.core.proof.TreeShape;
 import org.hopproof.log.client.InMemoryLog;
 import org.hopproof.log.directory.Block;
 import org.hopproof.log.directory.Command;
@@ -69,7 +70,7 @@ class LogHistoryTest {
 
         assertThat(history.findCommitment(ASN, 1))
                 .usingRecursiveComparison()
-                .isEqualTo(new LogHistory.Commitment(null, 1, createRoot(1), 2));
+                .isEqualTo(new LogHistory.Commitment(TreeShape.UNRANKED, 1, createRoot(1), 2));
         assertThat(history.findCommitment(ASN, 2).leafCount()).isEqualTo(2);
         assertThat(history.findCommitment(ASN, 3)).isNull();
         assertThat(history.getDirectory().getHead())

@@ -119,10 +119,12 @@ class ShapeRecordTest {
     }
 
     @Test
-    void rootOfFormat1HasNoShape() {
+    void rootOfFormat1HasNoShapeAndNoCurrentEpoch() {
         assertThat(log.getDirectory().findRootShape(0)).isNull();
         commit(Operation.Commit.FORMAT_1, LISTED_COUNT);
         assertThat(log.getDirectory().findRootShape(0)).isNull();
+        assertThat(log.getDirectory().getEpoch(0)).isZero();
+        assertThat(log.getDirectory().getLastEpoch(0)).isEqualTo(1);
         commit(0, LISTED_COUNT);
         assertThat(log.getDirectory().findRootShape(0)).isSameAs(TreeShape.UNRANKED);
     }

@@ -35,7 +35,10 @@ class VersionOneTest {
         Directory directory = readSnapshot();
 
         assertThat(directory.getHead()).hasToString(HEAD);
-        assertThat(List.of(0, 1, 2)).map(directory::getEpoch).containsExactly(0, 3, 2);
+        assertThat(List.of(0, 1, 2))
+                .map(index -> directory.getRoot(index).length == 0 ? 0 : directory.getLastEpoch(index))
+                .containsExactly(0, 3, 2);
+        assertThat(List.of(0, 1, 2)).map(directory::getEpoch).containsOnly(0);
         assertThat(List.of(0, 1, 2))
                 .map(slot -> directory.getHostIndex(1, slot))
                 .containsExactly(2, -1, -1);

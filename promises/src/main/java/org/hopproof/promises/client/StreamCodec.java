@@ -7,7 +7,6 @@ import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.function.Consumer;
 import org.hopproof.promises.history.Event.Answer;
@@ -17,9 +16,8 @@ import org.hopproof.promises.history.Event.Proof;
 import org.hopproof.promises.history.Event.Request;
 import org.hopproof.promises.history.Event.Result;
 import org.hopproof.promises.history.Event.Verdict;
-import org.hopproof.promises.history.Topology;
 
-/** Version 2 of the stream protocol and the format of an opening, as the manual gives them. The session id is 0. */
+/** Version 2 of the stream protocol, as the manual gives it. The session id is 0. */
 final class StreamCodec {
     static final int RESULT = 0x83;
     static final int ROUTE_RESULT = 0x84;
@@ -43,8 +41,6 @@ final class StreamCodec {
             "malformed_path",
             "neighbor_unlisted");
     private static final int OBSERVER_ROLE = 6;
-    private static final int LEAF_FIELDS_SIZE = 33;
-    private static final int HASH_SIZE = 32;
 
     /** {@code path} is as in {@link Result}. Each three elements of {@code communities} are a large community. */
     record Update(Request request, List<Integer> path, List<Integer> communities, boolean returnsProofs, long sentMs) {}
@@ -111,7 +107,12 @@ final class StreamCodec {
             int subject = body.getInt();
             byte[] opening = readBytes(body, body.getShort());
             readBytes(body, body.getShort());
-            proofs.add(new Proof(asn, subject, epoch, opening[0] == 1, computeRoot(asn, epoch, subject, opening)));
+            proofs.add(new Proof(
+                    asn,
+                    subject,
+                    epoch,
+                    opening[0] == 1,
+                    abbreviateRoot(Openings.computeRoot(asn, epoch, subject, opening))));
         }
         return new Result(
                 update.request(),
@@ -136,28 +137,6 @@ final class StreamCodec {
         byte[] bytes = new byte[length];
         body.get(bytes);
         return bytes;
-    }
-
-    private static String computeRoot(int asn, int epoch, int subject, byte[] opening) {
-        MessageDigest sha256 = createSha256();
-        sha256.update(ByteBuffer.allocate(13)
-                .put((byte) 0x10)
-                .putInt(asn)
-                .putInt(epoch)
-                .putInt(subject)
-                .array());
-        sha256.update(opening, 0, LEAF_FIELDS_SIZE);
-        byte[] hash = sha256.digest();
-        int index = Topology.getDirectoryIndex(subject);
-        for (int offset = LEAF_FIELDS_SIZE; offset < opening.length; offset += 2 * HASH_SIZE, index /= 3) {
-            int leftSize = index % 3 * HASH_SIZE;
-            sha256.update((byte) 0x11);
-            sha256.update(opening, offset, leftSize);
-            sha256.update(hash);
-            sha256.update(opening, offset + leftSize, 2 * HASH_SIZE - leftSize);
-            hash = sha256.digest();
-        }
-        return abbreviateRoot(HexFormat.of().formatHex(hash));
     }
 
     static String abbreviateRoot(String root) {

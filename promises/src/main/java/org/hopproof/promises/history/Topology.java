@@ -67,6 +67,8 @@ public final class Topology {
     /** Listed non-members from here to 119,999 are nobody's neighbors. */
     public static final int FIRST_GUESS = 118_000;
 
+    public static final int LISTED_COUNT = NETWORKS.size() + 120_000 - FIRST_MARKER;
+
     private static final int MAX_PATH_LENGTH = 5;
 
     private Topology() {}

@@ -288,7 +288,7 @@ public final class NetworkImport implements NetworkOrigin {
         }
         for (OldCommitment row : rows) {
             // After a revocation the directory has only the number of the last epoch.
-            if (directory.getEpoch(index) == 0
+            if (directory.getRoot(index).length == 0
                     ? row.epoch() == directory.getLastEpoch(index)
                     : Arrays.equals(row.root(), directory.getRoot(index))) {
                 return row;

@@ -1,6 +1,6 @@
 package org.hopproof.relay.bundle;
 
-import static org.hopproof.core.sealed.SealedAnswerCipher.ID_LENGTH;
+import static org.hopproof.core.sealed.LookupIdBatch.ID_LENGTH;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -92,10 +92,15 @@ public final class Bundle {
         return view.get(getAnswerOffset(entryIndex));
     }
 
-    /** Appends the entry's sealed answer to {@code output}. */
-    public void writeSealedAnswer(int entryIndex, ByteBuffer output) {
+    /** Returns how many bytes of a sealed answer a lookup for {@code requestedLength} gets. */
+    public int getPrefixLength(int requestedLength) {
+        return Math.max(BundleHeader.MIN_SEALED_LENGTH, Math.min(requestedLength, sealedLength));
+    }
+
+    /** Appends the first {@code length} bytes of the entry's sealed answer to {@code output}. */
+    public void writeSealedAnswer(int entryIndex, int length, ByteBuffer output) {
         int position = output.position();
-        output.put(position, view, getAnswerOffset(entryIndex), sealedLength).position(position + sealedLength);
+        output.put(position, view, getAnswerOffset(entryIndex), length).position(position + length);
     }
 
     public byte[] copySealedAnswer(int entryIndex) {

@@ -11,7 +11,7 @@ import java.security.NoSuchAlgorithmException;
 import java.util.Arrays;
 import org.hopproof.core.crypto.Sha256;
 import org.hopproof.core.path.Asn;
-import org.hopproof.core.sealed.SealedAnswerCipher;
+import org.hopproof.core.sealed.LookupIdBatch;
 import org.hopproof.log.directory.Directory;
 import org.hopproof.log.directory.SigningKey;
 
@@ -67,7 +67,7 @@ public final class BundleHeader {
         ByteBuffer output = ByteBuffer.allocate(LENGTH)
                 .putShort((short) VERSION)
                 .putShort((short) sealedLength)
-                .putInt(body.remaining() / (SealedAnswerCipher.ID_LENGTH + sealedLength))
+                .putInt(body.remaining() / (LookupIdBatch.ID_LENGTH + sealedLength))
                 .put(hashBody(body))
                 .putInt(prover)
                 .putInt(epoch)
@@ -134,7 +134,7 @@ public final class BundleHeader {
     }
 
     public int getBodyLength() {
-        return getEntryCount() * (SealedAnswerCipher.ID_LENGTH + getSealedLength());
+        return getEntryCount() * (LookupIdBatch.ID_LENGTH + getSealedLength());
     }
 
     /** Returns whether both headers have the same prover, epoch, {@link #isExpiring}, root and signing key. */

@@ -1,7 +1,7 @@
 package org.hopproof.relay.bundle;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
-import static org.hopproof.core.sealed.SealedAnswerCipher.ID_LENGTH;
+import static org.hopproof.core.sealed.LookupIdBatch.ID_LENGTH;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;

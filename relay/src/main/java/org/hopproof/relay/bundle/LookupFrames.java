@@ -10,8 +10,8 @@ import org.hopproof.relay.link.Frames;
  * of a link once each and in order, in frames whose bounds are its own.
  *
  * <pre>
- * lookup = tag (4) | prover (4) | epoch (4) | id (16)
- * result = tag (4) | MISS, AWAITED, REFUSED or the length (2) | sealed answer
+ * lookup = tag (4) | prover (4) | epoch (4) | id (16) | prefix length (2)
+ * result = tag (4) | MISS, AWAITED, REFUSED or the length (2) | that prefix of the sealed answer
  * </pre>
  *
  * The header of results has a {@link #RECEIPT} and a {@link #GRANT}. That of lookups repeats the latest receipt, and a
@@ -30,7 +30,8 @@ public final class LookupFrames {
     public static final int EPOCH = 8;
     public static final int ID_HIGH = 12;
     public static final int ID_LOW = 20;
-    public static final int LOOKUP_LENGTH = 28;
+    public static final int PREFIX_LENGTH = 28;
+    public static final int LOOKUP_LENGTH = 30;
     public static final int MAX_LOOKUP_COUNT = (Frames.MAX_LENGTH - Frames.HEADER_LENGTH) / LOOKUP_LENGTH;
 
     /** The most unanswered lookups of one link. A relay closes a link that has more. */
@@ -63,8 +64,14 @@ public final class LookupFrames {
     private LookupFrames() {}
 
     /** Appends a lookup to a frame from {@link Frames#beginFrame}. */
-    public static void writeLookup(ByteBuf frame, int tag, int prover, int epoch, long idHigh, long idLow) {
-        frame.writeInt(tag).writeInt(prover).writeInt(epoch).writeLong(idHigh).writeLong(idLow);
+    public static void writeLookup(
+            ByteBuf frame, int tag, int prover, int epoch, long idHigh, long idLow, int prefixLength) {
+        frame.writeInt(tag)
+                .writeInt(prover)
+                .writeInt(epoch)
+                .writeLong(idHigh)
+                .writeLong(idLow)
+                .writeShort(prefixLength);
     }
 
     /** Reads all of {@code lookups}, and returns a frame that refuses them. */

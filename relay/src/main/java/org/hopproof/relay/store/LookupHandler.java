@@ -16,8 +16,8 @@ import org.jspecify.annotations.Nullable;
  * stages whose loads do not depend on each other. Not thread-safe: each event loop has its own.
  */
 public final class LookupHandler {
-    /** The results that fit one TLS record in a federation of up to 65,536 networks. */
-    private static final int BATCH_COUNT = 26;
+    /** The results that fit one TLS record at the mean length of a proof. */
+    private static final int BATCH_COUNT = 40;
 
     private static final int MAX_RESULT_LENGTH = LookupFrames.RESULT_HEADER_LENGTH + BundleHeader.MAX_SEALED_LENGTH;
 
@@ -140,13 +140,16 @@ public final class LookupHandler {
         int index = 0;
         for (; index < count; index++) {
             Bundle bundle = bundles[index];
-            int length = bundle == null ? 0 : bundle.getSealedLength();
+            int length = bundle == null
+                    ? 0
+                    : bundle.getPrefixLength(
+                            batch.getShort(index * LookupFrames.LOOKUP_LENGTH + LookupFrames.PREFIX_LENGTH));
             if (LookupFrames.RESULT_HEADER_LENGTH + length > results.remaining()) {
                 break;
             }
             results.putInt(batch.getInt(index * LookupFrames.LOOKUP_LENGTH));
             if (bundle != null) {
-                bundle.writeSealedAnswer(entryIndexes[index], results.putShort((short) length));
+                bundle.writeSealedAnswer(entryIndexes[index], length, results.putShort((short) length));
                 hitCount++;
             } else {
                 results.putShort((short) entryIndexes[index]);

@@ -10,7 +10,7 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
-import org.hopproof.core.sealed.SealedAnswerCipher;
+import org.hopproof.core.proof.Proofs;
 import org.hopproof.log.directory.Directory;
 import org.hopproof.log.directory.SigningKey;
 import org.junit.jupiter.api.Test;
@@ -93,9 +93,8 @@ class BundleTest {
 
     @Test
     void limitsCoverTheLargestDirectory() {
-        assertThat(SealedAnswerCipher.getSealedLength(Directory.MAX_SIZE))
-                .isLessThanOrEqualTo(BundleHeader.MAX_SEALED_LENGTH);
-        assertThat(SealedAnswerCipher.getSealedLength(1)).isGreaterThanOrEqualTo(BundleHeader.MIN_SEALED_LENGTH);
+        assertThat(Proofs.getPaddedLength(Directory.MAX_SIZE)).isLessThanOrEqualTo(BundleHeader.MAX_SEALED_LENGTH);
+        assertThat(Proofs.getPaddedLength(1)).isGreaterThanOrEqualTo(BundleHeader.MIN_SEALED_LENGTH);
         assertThatThrownBy(() -> buildBundle(List.of(), BundleHeader.MAX_ENTRY_COUNT + 1, 1))
                 .isInstanceOf(IllegalArgumentException.class);
     }

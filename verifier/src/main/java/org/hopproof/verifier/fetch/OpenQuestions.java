@@ -2,6 +2,7 @@ package org.hopproof.verifier.fetch;
 
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import org.hopproof.core.crypto.Sha256;
+import org.hopproof.core.proof.LeafAddress;
 import org.hopproof.log.directory.Directory;
 import org.hopproof.verifier.cache.AnswerCache;
 import org.hopproof.verifier.cache.LinkBatch;
@@ -15,27 +16,23 @@ final class OpenQuestions extends SlotTable<Querier> {
     static final int SUBJECT_INDEX = 3;
     static final int EPOCH = 4;
 
-    /** Of the commitment of {@link #EPOCH}. */
-    static final int LEAF_COUNT = 5;
-
     /** {@link AnswerCache#LOOKING_UP} or one of the two flags of {@link AnswerCache#ASKING}. */
-    static final int KIND = 6;
+    static final int KIND = 5;
 
     /** Of all the route's candidates, including those that a search has excluded. */
-    static final int TOKEN_HASH = 7;
+    static final int TOKEN_HASH = 6;
 
     // Of a live question.
     static final int SUBJECT_EPOCH = 8;
     static final int TOKEN_COUNT = 9;
 
-    // The longs of a lookup. The key replaces the second half.
+    // The longs of a lookup.
     static final int FIRST_HALF = 8;
     static final int SECOND_HALF = 10;
-    static final int KEY_HIGH = 10;
-    static final int KEY_LOW = 12;
-    static final int WAITER = 14;
+    static final int WAITER = 12;
 
     private final int[] link = new int[2];
+    private final LeafAddress address = new LeafAddress();
     private int[] proverIndexes = {};
 
     OpenQuestions() {
@@ -52,7 +49,6 @@ final class OpenQuestions extends SlotTable<Querier> {
         setInt(PROVER_INDEX, proverIndex);
         setInt(SUBJECT_INDEX, LinkEnd.getIndex(cache.getWord(end ^ 1)));
         setInt(EPOCH, directory.getEpoch(proverIndex));
-        setInt(LEAF_COUNT, directory.getLeafCount(proverIndex));
         setInt(KIND, kind);
         setInt(TOKEN_HASH, tokenHash);
     }
@@ -74,6 +70,11 @@ final class OpenQuestions extends SlotTable<Querier> {
         return directory.getEpoch(getInt(PROVER_INDEX)) == getInt(EPOCH);
     }
 
+    /** Returns the subject's leaf in the prover's current commitment, in an object that the next call overwrites. */
+    LeafAddress locateLeaf(Directory directory) {
+        return directory.locateLeaf(getInt(PROVER_INDEX), getInt(SUBJECT_INDEX), address);
+    }
+
     /** Adds the link of the selected question to {@code links}, as a path from the prover to the subject. */
     void addLink(LinkBatch links) {
         link[0] = getInt(PROVER);
@@ -93,7 +94,9 @@ final class OpenQuestions extends SlotTable<Querier> {
         }
         int sum = 0;
         for (int index = 0; index < count; index++) {
-            sum += directory.getEpoch(indexes[index]) + (directory.getRoot(indexes[index]) == null ? 0 : 1);
+            sum += directory.getEpoch(indexes[index])
+                    + directory.getLeafCount(indexes[index])
+                    + (directory.getRoot(indexes[index]) == null ? 0 : 1);
         }
         for (int index = 0; index < count; index++) {
             byte[] root = directory.getRoot(indexes[index]);

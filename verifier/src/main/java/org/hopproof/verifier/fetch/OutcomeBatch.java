@@ -4,11 +4,10 @@ import io.netty.channel.EventLoop;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.List;
-import org.hopproof.core.commitment.OpeningBatch;
-import org.hopproof.core.commitment.OpeningVerifier;
-import org.hopproof.core.commitment.PeerClaims;
-import org.hopproof.core.crypto.Sha256;
-import org.hopproof.core.sealed.SealedAnswerCipher;
+import org.hopproof.core.crypto.LaneSelector;
+import org.hopproof.core.proof.Proofs;
+import org.hopproof.core.sealed.AnswerBatch;
+import org.hopproof.core.sealed.TokenKind;
 import org.hopproof.core.verdict.Reason;
 import org.hopproof.log.directory.Directory;
 import org.hopproof.transport.AnswerListener;
@@ -22,10 +21,10 @@ import org.hopproof.verifier.cache.LinkBatch;
  * may have altered it. Confined to one event loop.
  */
 final class OutcomeBatch implements AnswerListener, SealedAnswerSource.Listener {
-    private static final int MAX_OPENING_LENGTH = OpeningVerifier.getOpeningLength(Directory.MAX_SIZE);
+    private static final int MAX_OPENING_LENGTH = Proofs.getPaddedLength(Directory.MAX_SIZE);
 
-    /** An answer's bytes are the peer fields of a live one, the opening, and the peer key of a sealed one. */
-    private static final int ANSWER_LENGTH = PEER_FIELDS_LENGTH + MAX_OPENING_LENGTH + PeerClaims.KEY_LENGTH;
+    /** An answer's bytes are the peer fields of a live one, and the proof. */
+    private static final int ANSWER_LENGTH = PEER_FIELDS_LENGTH + MAX_OPENING_LENGTH;
 
     // In place of an opening's length.
     private static final int MALFORMED = 0;
@@ -39,14 +38,12 @@ final class OutcomeBatch implements AnswerListener, SealedAnswerSource.Listener 
     private final OutcomeWriter writer;
     private final Waiters waiters;
     private final QuestionDispatcher dispatcher;
-    private final SealedAnswerCipher cipher = new SealedAnswerCipher();
-    private final byte[] key = new byte[SealedAnswerCipher.KEY_LENGTH];
     private final LinkBatch links = new LinkBatch();
-    private final OpeningBatch openings = new OpeningBatch();
-    private final byte[] answers = new byte[OpeningBatch.CAPACITY * ANSWER_LENGTH];
-    private final int[] tags = new int[OpeningBatch.CAPACITY];
-    private final int[] openingLengths = new int[OpeningBatch.CAPACITY];
-    private final long[] answerTokens = new long[OpeningBatch.CAPACITY];
+    private final AnswerBatch batch = new AnswerBatch(LaneSelector.Mode.AUTOMATIC);
+    private final byte[] answers = new byte[AnswerBatch.CAPACITY * ANSWER_LENGTH];
+    private final int[] tags = new int[AnswerBatch.CAPACITY];
+    private final int[] openingLengths = new int[AnswerBatch.CAPACITY];
+    private final long[] answerTokens = new long[AnswerBatch.CAPACITY];
     private final IntArrayList failedTags = new IntArrayList();
     private final List<Reason> failureReasons = new ArrayList<>();
     private int size;
@@ -71,11 +68,11 @@ final class OutcomeBatch implements AnswerListener, SealedAnswerSource.Listener 
 
     @Override
     public void onSealedAnswer(int tag, byte[] bytes, int offset, int length) {
-        if (length <= PeerClaims.KEY_LENGTH || length > MAX_OPENING_LENGTH + PeerClaims.KEY_LENGTH) {
+        if (length > MAX_OPENING_LENGTH) {
             addOutcome(tag, MALFORMED);
         } else {
             System.arraycopy(bytes, offset, answers, getOpeningOffset(size), length);
-            addOutcome(tag, length - PeerClaims.KEY_LENGTH);
+            addOutcome(tag, length);
         }
     }
 
@@ -130,7 +127,7 @@ final class OutcomeBatch implements AnswerListener, SealedAnswerSource.Listener 
     private void addOutcome(int tag, int openingLength) {
         tags[size] = tag;
         openingLengths[size] = openingLength;
-        if (++size == OpeningBatch.CAPACITY) {
+        if (++size == AnswerBatch.CAPACITY) {
             completeBatch();
         }
     }
@@ -164,8 +161,7 @@ final class OutcomeBatch implements AnswerListener, SealedAnswerSource.Listener 
         log.refresh();
         Directory directory = log.getDirectory();
         prefetchQuestions(count, directory);
-        decryptAnswers(count);
-        long validMask = checkOpenings(count, directory);
+        long validMask = openAnswers(count, directory);
         try (CacheLock lock = new CacheLock()) {
             for (int index = 0; index < count; index++) {
                 questions.selectSlot(tags[index]);
@@ -192,52 +188,35 @@ final class OutcomeBatch implements AnswerListener, SealedAnswerSource.Listener 
         links.clear();
     }
 
-    private void decryptAnswers(int count) {
-        for (int index = 0; index < count; index++) {
-            questions.selectSlot(tags[index]);
-            if (openingLengths[index] <= MALFORMED || !questions.isLookup()) {
-                continue;
-            }
-            int length = openingLengths[index] + PeerClaims.KEY_LENGTH;
-            if (length == SealedAnswerCipher.getSealedLength(questions.getInt(OpenQuestions.LEAF_COUNT))) {
-                Sha256.LONG.set(key, 0, questions.getLong(OpenQuestions.KEY_HIGH));
-                Sha256.LONG.set(key, Long.BYTES, questions.getLong(OpenQuestions.KEY_LOW));
-                int offset = getOpeningOffset(index);
-                cipher.applyKeyStream(key, 0, answers, offset, length, answers, offset);
-            } else {
-                openingLengths[index] = MALFORMED;
-            }
-        }
-    }
-
-    /** Returns a bit for each answer that matches the root of its prover's current epoch. */
-    private long checkOpenings(int count, Directory directory) {
+    /** Decrypts the sealed answers, and returns a bit for each answer that matches the root of its prover's current epoch. */
+    private long openAnswers(int count, Directory directory) {
         for (int index = 0; index < count; index++) {
             questions.selectSlot(tags[index]);
             if (openingLengths[index] <= MALFORMED || !questions.isCurrent(directory)) {
-                openings.addRejectedOpening();
-            } else {
-                openings.addOpening(
-                        questions.getInt(OpenQuestions.PROVER),
-                        questions.getInt(OpenQuestions.EPOCH),
-                        questions.getInt(OpenQuestions.SUBJECT),
-                        questions.getInt(OpenQuestions.SUBJECT_INDEX),
-                        questions.getInt(OpenQuestions.LEAF_COUNT),
-                        directory.getRoot(questions.getInt(OpenQuestions.PROVER_INDEX)),
+                batch.addRejectedAnswer();
+            } else if (questions.isLookup()) {
+                batch.addSealedAnswer(
+                        questions.locateLeaf(directory),
+                        TokenKind.LINK,
+                        questions.getLong(OpenQuestions.FIRST_HALF),
+                        questions.getLong(OpenQuestions.SECOND_HALF),
                         answers,
                         getOpeningOffset(index),
                         openingLengths[index]);
+            } else {
+                batch.addLiveAnswer(
+                        questions.locateLeaf(directory), answers, getOpeningOffset(index), openingLengths[index]);
             }
         }
-        return openings.verifyOpenings();
+        return batch.openAnswers();
     }
 
     private void writeOutcome(int index, boolean isValid) {
         int openingLength = openingLengths[index];
         if (isValid && questions.isLookup()) {
-            writer.writeSealedAnswer(answers, getOpeningOffset(index), openingLength);
+            writer.writeSealedAnswer(answers, getOpeningOffset(index));
         } else if (isValid) {
-            writer.writeLiveAnswer(answerTokens[index], answers, getOpeningOffset(index), openingLength);
+            writer.writeLiveAnswer(answerTokens[index], answers, getOpeningOffset(index));
         } else if (openingLength == TIMED_OUT) {
             writer.writeTimeout();
         } else if (questions.isLookup()) {

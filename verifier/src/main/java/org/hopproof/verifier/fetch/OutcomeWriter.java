@@ -3,9 +3,10 @@ package org.hopproof.verifier.fetch;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
 import java.util.function.IntPredicate;
-import org.hopproof.core.commitment.OpeningVerifier;
 import org.hopproof.core.commitment.PeerClaimOpener;
-import org.hopproof.core.commitment.PeerClaims;
+import org.hopproof.core.proof.LeafAddress;
+import org.hopproof.core.proof.PeerLocks;
+import org.hopproof.core.proof.Proofs;
 import org.hopproof.core.verdict.Answer;
 import org.hopproof.core.verdict.Evidence;
 import org.hopproof.core.verdict.Reason;
@@ -25,7 +26,7 @@ final class OutcomeWriter {
     private final FetchCounters counters;
     private final Waiters waiters;
     private final IntPredicate repeater;
-    private final OpeningVerifier openingVerifier = new OpeningVerifier();
+    private final PeerLocks peerLocks = new PeerLocks();
     private final PeerClaimOpener claimOpener = new PeerClaimOpener();
     private final LongArrayList removedWaiters = new LongArrayList();
 
@@ -39,32 +40,21 @@ final class OutcomeWriter {
         this.repeater = repeater;
     }
 
-    /** The opening at {@code offset} is verified. The peer key after it counts only if it opens the leaf's lock. */
-    void writeSealedAnswer(byte[] bytes, int offset, int openingLength) {
+    /** The proof at {@code offset} is verified, and with it a peer key that it has. */
+    void writeSealedAnswer(byte[] bytes, int offset) {
         AnswerCache cache = questions.getOwner().cache();
         int end = closeQuestion(cache);
-        Answer answer = OpeningVerifier.isProvider(bytes, offset) ? Answer.PROVIDER : Answer.NOT_PROVIDER;
+        Answer answer = Proofs.isProvider(bytes, offset)
+                ? Answer.PROVIDER
+                : Proofs.hasPeerKey(bytes, offset) ? Answer.PEER : Answer.NOT_PROVIDER;
         // Another event loop may have written the answer of a later epoch.
         if (end != AnswerCache.NO_END
                 && LinkEnd.getEpoch(cache.getWord(end)) <= questions.getInt(OpenQuestions.EPOCH)) {
-            int keyOffset = offset + openingLength;
-            if (answer == Answer.NOT_PROVIDER
-                    && openingVerifier.verifyPeerKey(
-                            bytes, OpeningVerifier.getPeerLockOffset(offset), bytes, keyOffset)) {
-                answer = Answer.PEER;
-            }
             Answer cachedAnswer = getAnswer(cache, end);
             if (cachedAnswer == Answer.NONE || (cachedAnswer == Answer.NOT_PROVIDER && answer == Answer.PEER)) {
-                storeAnswer(cache, end, answer, bytes, offset, openingLength);
+                storeAnswer(cache, end, answer, bytes, offset);
             }
             cache.setWord(end, cache.getWord(end) | LinkEnd.UNSEALED);
-            EvidenceCollector evidence = questions.getOwner().evidence();
-            if (evidence != null && answer == Answer.PEER) {
-                evidence.addPeerKey(
-                        cache.getAsn(end),
-                        cache.getAsn(end ^ 1),
-                        Arrays.copyOfRange(bytes, keyOffset, keyOffset + PeerClaims.KEY_LENGTH));
-            }
             if (cache.getAnswerToken(end) == 0) {
                 cache.setLinkToken(end, questions.getLong(OpenQuestions.FIRST_HALF));
             }
@@ -72,16 +62,16 @@ final class OutcomeWriter {
         wakeWaiters(cache, end, answer == Answer.PROVIDER ? Waiters.PROVIDER : Waiters.CHANGED);
     }
 
-    /** The opening at {@code offset} is verified, and the peer fields precede it. */
-    void writeLiveAnswer(long answerToken, byte[] bytes, int offset, int openingLength) {
+    /** The proof at {@code offset} is verified, and the peer fields precede it. */
+    void writeLiveAnswer(long answerToken, byte[] bytes, int offset) {
         AnswerCache cache = questions.getOwner().cache();
         int end = closeQuestion(cache);
-        boolean isProvider = OpeningVerifier.isProvider(bytes, offset);
+        boolean isProvider = Proofs.isProvider(bytes, offset);
         long unsealedFlag = getAnswer(cache, end) == Answer.NONE ? 0 : cache.getWord(end) & LinkEnd.UNSEALED;
         // A claim that was opened stays open for its epoch.
         Answer answer =
                 isProvider ? Answer.PROVIDER : getAnswer(cache, end) == Answer.PEER ? Answer.PEER : Answer.NOT_PROVIDER;
-        storeAnswer(cache, end, answer, bytes, offset, openingLength);
+        storeAnswer(cache, end, answer, bytes, offset);
         cache.setWord(end, cache.getWord(end) | unsealedFlag);
         cache.setOutcomeMillis(end, log.getNowMillis());
         cache.setAnswerToken(end, answerToken);
@@ -181,7 +171,7 @@ final class OutcomeWriter {
         return LinkEnd.getCurrentAnswer(cache.getWord(end), log.getDirectory());
     }
 
-    private void storeAnswer(AnswerCache cache, int end, Answer answer, byte[] bytes, int offset, int openingLength) {
+    private void storeAnswer(AnswerCache cache, int end, Answer answer, byte[] bytes, int offset) {
         int prover = questions.getInt(OpenQuestions.PROVER);
         int subject = questions.getInt(OpenQuestions.SUBJECT);
         int epoch = questions.getInt(OpenQuestions.EPOCH);
@@ -192,8 +182,13 @@ final class OutcomeWriter {
         }
         EvidenceCollector evidence = questions.getOwner().evidence();
         if (evidence != null) {
-            byte[] opening = Arrays.copyOfRange(bytes, offset, offset + openingLength);
-            evidence.addProof(new Evidence(prover, epoch, subject, opening, null));
+            LeafAddress address = questions.locateLeaf(log.getDirectory());
+            byte[] proof = Arrays.copyOfRange(bytes, offset, offset + address.getProofLength());
+            byte[] peerKey = Proofs.hasPeerKey(proof, 0) ? peerLocks.removePeerKey(address, proof) : null;
+            evidence.addProof(new Evidence(prover, epoch, subject, proof, null));
+            if (peerKey != null) {
+                evidence.addPeerKey(prover, subject, peerKey);
+            }
         }
     }
 
@@ -203,7 +198,7 @@ final class OutcomeWriter {
         int ownEpoch = questions.getInt(OpenQuestions.EPOCH);
         int otherEpoch = questions.getInt(OpenQuestions.SUBJECT_EPOCH);
         UnpairedClaims.Claim claim = new UnpairedClaims.Claim(ownEpoch, otherEpoch);
-        PeerClaimOpener.copyClaim(bytes, offset, claim.bytes);
+        PeerClaimOpener.copyClaim(questions.locateLeaf(log.getDirectory()), bytes, offset, claim.bytes);
         UnpairedClaims.Claim otherClaim = cache.getClaims().findClaim(otherAsn, otherEpoch, asn, ownEpoch);
         // Another event loop may have written the other end from another view of the log.
         if (otherClaim == null || LinkEnd.getEpoch(cache.getWord(end ^ 1)) != otherEpoch) {

@@ -1,8 +1,11 @@
 package org.hopproof.verifier.fetch;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import org.hopproof.core.crypto.LaneSelector;
 import org.hopproof.core.crypto.Sha256;
-import org.hopproof.core.sealed.SealedAnswerCipher;
+import org.hopproof.core.proof.LeafAddress;
+import org.hopproof.core.sealed.LookupIdBatch;
+import org.hopproof.core.sealed.TokenKind;
 import org.hopproof.core.verdict.Reason;
 import org.hopproof.log.directory.Directory;
 import org.hopproof.transport.Question;
@@ -34,8 +37,9 @@ public final class QuestionDispatcher {
     private final SealedAnswerSource source;
     private final Question question = new Question();
     private final IntArrayList unsentLookups = new IntArrayList();
-    private final SealedAnswerCipher cipher = new SealedAnswerCipher();
-    private final byte[] idAndKey = new byte[SealedAnswerCipher.ID_LENGTH + SealedAnswerCipher.KEY_LENGTH];
+    private final LookupIdBatch idBatch = new LookupIdBatch(LaneSelector.Mode.AUTOMATIC);
+    private final byte[] ids = new byte[LookupIdBatch.CAPACITY * LookupIdBatch.ID_LENGTH];
+    private final int[] proofLengths = new int[LookupIdBatch.CAPACITY];
 
     @SuppressWarnings("UnusedVariable")
     private int prefetchSum;
@@ -99,15 +103,12 @@ public final class QuestionDispatcher {
         Directory directory = log.getDirectory();
         int count = unsentLookups.size();
         prefetchSum += questions.prefetchRoots(unsentLookups.elements(), count, directory);
-        for (int index = 0; index < count; index++) {
-            questions.selectSlot(unsentLookups.getInt(index));
-            if (sendLookup(directory)) {
-                counters.sentQuestionCount++;
-            } else {
-                try (CacheLock lock = new CacheLock()) {
-                    lock.lockCache(questions.getOwner().cache());
-                    writer.writeMiss(false);
-                }
+        for (int first = 0; first < count; first += LookupIdBatch.CAPACITY) {
+            int batchSize = Math.min(LookupIdBatch.CAPACITY, count - first);
+            deriveIds(first, batchSize, directory);
+            for (int index = 0; index < batchSize; index++) {
+                questions.selectSlot(unsentLookups.getInt(first + index));
+                sendLookup(index);
             }
         }
         unsentLookups.clear();
@@ -150,28 +151,39 @@ public final class QuestionDispatcher {
         source.reportInvalidAnswer();
     }
 
-    private boolean sendLookup(Directory directory) {
-        int prover = questions.getInt(OpenQuestions.PROVER);
-        cipher.deriveIdAndKey(
-                questions.getLong(OpenQuestions.FIRST_HALF),
-                questions.getLong(OpenQuestions.SECOND_HALF),
-                prover,
-                questions.getInt(OpenQuestions.SUBJECT),
-                directory.getRoot(questions.getInt(OpenQuestions.PROVER_INDEX)),
-                idAndKey,
-                0);
-        questions.setLong(OpenQuestions.KEY_HIGH, getDerivedLong(2));
-        questions.setLong(OpenQuestions.KEY_LOW, getDerivedLong(3));
-        return source.requestSealedAnswer(
-                prover,
-                questions.getInt(OpenQuestions.EPOCH),
-                getDerivedLong(0),
-                getDerivedLong(1),
-                questions.getSlot());
+    private void deriveIds(int first, int count, Directory directory) {
+        for (int index = 0; index < count; index++) {
+            questions.selectSlot(unsentLookups.getInt(first + index));
+            LeafAddress address = questions.locateLeaf(directory);
+            proofLengths[index] = address.getProofLength();
+            idBatch.addLookup(
+                    address,
+                    TokenKind.LINK,
+                    questions.getLong(OpenQuestions.FIRST_HALF),
+                    questions.getLong(OpenQuestions.SECOND_HALF),
+                    ids,
+                    index * LookupIdBatch.ID_LENGTH);
+        }
+        idBatch.writeIds();
     }
 
-    private long getDerivedLong(int index) {
-        return (long) Sha256.LONG.get(idAndKey, index * Long.BYTES);
+    /** Sends the selected lookup, which had {@code index} in {@link #deriveIds}. */
+    private void sendLookup(int index) {
+        int offset = index * LookupIdBatch.ID_LENGTH;
+        if (source.requestSealedAnswer(
+                questions.getInt(OpenQuestions.PROVER),
+                questions.getInt(OpenQuestions.EPOCH),
+                (long) Sha256.LONG.get(ids, offset),
+                (long) Sha256.LONG.get(ids, offset + Long.BYTES),
+                proofLengths[index],
+                questions.getSlot())) {
+            counters.sentQuestionCount++;
+            return;
+        }
+        try (CacheLock lock = new CacheLock()) {
+            lock.lockCache(questions.getOwner().cache());
+            writer.writeMiss(false);
+        }
     }
 
     /** Repeats the selected question, which stays selected. Returns whether it was sent. */

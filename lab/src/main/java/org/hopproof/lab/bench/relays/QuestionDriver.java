@@ -11,7 +11,9 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntConsumer;
 import org.HdrHistogram.Histogram;
-import org.hopproof.core.commitment.OpeningVerifier;
+import org.hopproof.core.crypto.LaneSelector;
+import org.hopproof.core.proof.LeafAddress;
+import org.hopproof.core.sealed.AnswerBatch;
 import org.hopproof.core.verdict.Reason;
 import org.hopproof.log.client.LogMirror;
 import org.hopproof.log.directory.Directory;
@@ -36,7 +38,8 @@ final class QuestionDriver implements AnswerListener {
     private final LogMirror mirror;
     private final SplittableRandom random;
     private final Question question = new Question();
-    private final OpeningVerifier verifier = new OpeningVerifier();
+    private final AnswerBatch verifier = new AnswerBatch(LaneSelector.Mode.SCALAR);
+    private final LeafAddress address = new LeafAddress();
 
     /** The pairs of simulated hosts, then those with the real host as prover. */
     private final List<Pair> pairs = new ArrayList<>();
@@ -146,16 +149,9 @@ final class QuestionDriver implements AnswerListener {
         int prover = pairs.get(pairIndexByTag[tag]).prover;
         int proverIndex = directory.findIndex(prover);
         int subject = Hierarchy.getProvider(prover);
-        if (verifier.verifyOpening(
-                prover,
-                directory.getEpoch(proverIndex),
-                subject,
-                directory.findIndex(subject),
-                directory.getLeafCount(proverIndex),
-                directory.getRoot(proverIndex),
-                bytes,
-                offset + PEER_FIELDS_LENGTH,
-                openingLength)) {
+        directory.locateLeaf(proverIndex, directory.findIndex(subject), address);
+        verifier.addLiveAnswer(address, bytes, offset + PEER_FIELDS_LENGTH, openingLength);
+        if (verifier.openAnswers() == 1) {
             StepResult.recordLatency(latencies, dueNanosByTag[tag]);
         } else {
             wrongCount++;

@@ -2,9 +2,9 @@ package org.hopproof.lab.bench.relays;
 
 import io.netty.channel.EventLoop;
 import java.util.List;
-import org.hopproof.core.commitment.CommitmentTree;
-import org.hopproof.core.commitment.Leaves;
 import org.hopproof.core.crypto.Secrets;
+import org.hopproof.core.proof.TieredTree;
+import org.hopproof.core.proof.TreeSpec;
 import org.hopproof.log.client.LogMirror;
 import org.hopproof.log.directory.Command;
 import org.hopproof.log.directory.Commands;
@@ -35,7 +35,7 @@ final class SimulatedHost {
     final NetworkKeys keys = NetworkKeys.generate();
     private final Identity identity = Identity.generate();
     private final Directory listing;
-    private final CommitmentTree tree;
+    private final TieredTree tree;
     private final byte[] providerOpening;
 
     /** Null until {@link #startConnecting}: an endpoint connects as soon as it sees its route. */
@@ -50,10 +50,18 @@ final class SimulatedHost {
         this.eventLoop = eventLoop;
         int providerIndex = listing.findIndex(Hierarchy.getProvider(asn));
         int[] providerIndices = asn == Hierarchy.ROOT_ASN ? new int[0] : new int[] {providerIndex};
-        byte[] seed = Secrets.generateBytes(Leaves.SEED_LENGTH);
-        tree = CommitmentTree.build(
-                new Leaves(asn, EPOCH, listing.getSize(), seed, providerIndices, new int[0]), listing::getAsn);
-        providerOpening = tree.createOpening(providerIndex, listing::getAsn);
+        TreeSpec spec = new TreeSpec(
+                asn,
+                listing.findIndex(asn),
+                EPOCH,
+                listing.getCurrentShape(),
+                listing.getSize(),
+                Secrets.generateBytes(TreeSpec.SEED_LENGTH),
+                providerIndices,
+                new int[0],
+                false);
+        tree = TieredTree.build(spec, listing::getAsn, TieredTree.LARGE_SUBTREE_HEIGHT);
+        providerOpening = tree.createProof(providerIndex, listing::getAsn);
         endpoint = new Endpoint(transport, List.of(eventLoop), identity, this::getDirectory, budget);
         endpoint.alignClock(System.currentTimeMillis());
         endpoint.setHandler(this::answerQuestion);
@@ -102,7 +110,7 @@ final class SimulatedHost {
         }
         byte[] opening = question.subject == Hierarchy.getProvider(asn)
                 ? providerOpening
-                : tree.createOpening(listing.findIndex(question.subject), listing::getAsn);
+                : tree.createProof(listing.findIndex(question.subject), listing::getAsn);
         writer.writeAnswer(question.id, 0, NO_PEER_FIELDS, opening, 0, opening.length);
     }
 }

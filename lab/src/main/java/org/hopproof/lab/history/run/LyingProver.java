@@ -8,8 +8,8 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
-import org.hopproof.core.commitment.CommitmentTree;
-import org.hopproof.core.commitment.Leaves;
+import org.hopproof.core.proof.TieredTree;
+import org.hopproof.core.proof.TreeSpec;
 import org.hopproof.lab.cluster.HostSpec;
 import org.hopproof.lab.cluster.Lab;
 import org.hopproof.lab.cluster.MemberEndpoint;
@@ -42,8 +42,8 @@ final class LyingProver implements AutoCloseable {
     private final Set<Integer> silentAsns;
     private final SplittableRandom random;
     private final Map<EpochKey, StoredCommitment> commitments = new HashMap<>();
-    private final Map<EpochKey, CommitmentTree> trueTrees = new HashMap<>();
-    private final Map<EpochKey, CommitmentTree> invertedTrees = new HashMap<>();
+    private final Map<EpochKey, TieredTree> trueTrees = new HashMap<>();
+    private final Map<EpochKey, TieredTree> invertedTrees = new HashMap<>();
     private final MemberEndpoint endpoint;
 
     /** {@code silentAsns} refuse every question: the budget check would count a lie of theirs as an answer. */
@@ -74,50 +74,55 @@ final class LyingProver implements AutoCloseable {
 
     private byte[] forgeOpening(EpochKey key, StoredCommitment row, int subjectIndex) {
         Directory directory = directories.get();
-        CommitmentTree tree = trueTrees.computeIfAbsent(
+        TieredTree tree = trueTrees.computeIfAbsent(
                 key,
                 unused -> buildTree(
                         row,
-                        findIndices(listProviderLeaves(row)),
+                        findIndices(row.policy().providers()),
                         findIndices(row.policy().peers())));
-        int[] providers = tree.getLeaves().providerIndices();
+        int[] providers = tree.getSpec().providerIndices();
         boolean isProvider = Arrays.binarySearch(providers, subjectIndex) >= 0;
         Lie lie = Lie.values()[random.nextInt(Lie.values().length)];
         if (lie == Lie.OTHER_SUBJECT && providers.length > 0) {
-            return tree.createOpening(isProvider ? directory.findIndex(key.asn) : providers[0], directory::getAsn);
+            return tree.createProof(isProvider ? directory.findIndex(key.asn) : providers[0], directory::getAsn);
         }
         if (lie == Lie.OTHER_TREE) {
             return invertedTrees
                     .computeIfAbsent(key, unused -> buildInvertedTree(row, providers))
-                    .createOpening(subjectIndex, directory::getAsn);
+                    .createProof(subjectIndex, directory::getAsn);
         }
-        byte[] opening = tree.createOpening(subjectIndex, directory::getAsn);
+        byte[] opening = tree.createProof(subjectIndex, directory::getAsn);
         opening[0] ^= 1;
         return opening;
     }
 
-    private CommitmentTree buildInvertedTree(StoredCommitment row, int[] providers) {
+    private TieredTree buildInvertedTree(StoredCommitment row, int[] providers) {
         int[] others = IntStream.range(0, row.leafCount())
                 .filter(index -> Arrays.binarySearch(providers, index) < 0)
                 .toArray();
         return buildTree(row, others, new int[0]);
     }
 
-    private static int[] listProviderLeaves(StoredCommitment row) {
-        IntStream ownLeaf = row.metadata().providerClaim() == ProviderClaim.ACTIVE
-                ? IntStream.of(row.policy().asn())
-                : IntStream.empty();
-        return IntStream.concat(IntStream.of(row.policy().providers()), ownLeaf).toArray();
-    }
-
     private int[] findIndices(int[] asns) {
         return IntStream.of(asns).map(directories.get()::findIndex).sorted().toArray();
     }
 
-    private CommitmentTree buildTree(StoredCommitment row, int[] providerIndices, int[] peerIndices) {
-        return CommitmentTree.build(
-                new Leaves(row.policy().asn(), row.epoch(), row.leafCount(), row.seed(), providerIndices, peerIndices),
-                directories.get()::getAsn);
+    private TieredTree buildTree(StoredCommitment row, int[] providerIndices, int[] peerIndices) {
+        Directory directory = directories.get();
+        int index = directory.findIndex(row.policy().asn());
+        TreeSpec spec = new TreeSpec(
+                row.policy().asn(),
+                index,
+                row.epoch(),
+                directory.getCurrentShape(),
+                row.leafCount(),
+                row.seed(),
+                IntStream.of(providerIndices)
+                        .filter(provider -> provider != index)
+                        .toArray(),
+                peerIndices,
+                row.metadata().providerClaim() == ProviderClaim.ACTIVE);
+        return TieredTree.build(spec, directory::getAsn, TieredTree.LARGE_SUBTREE_HEIGHT);
     }
 
     @Override

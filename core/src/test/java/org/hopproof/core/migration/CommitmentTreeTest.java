@@ -1,8 +1,8 @@
-package org.hopproof.core.commitment;
+package org.hopproof.core.migration;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.hopproof.core.commitment.TreeLevels.ARITY;
+import static org.hopproof.core.migration.TreeLevels.ARITY;
 
 import java.nio.ByteBuffer;
 import java.security.GeneralSecurityException;

@@ -1,5 +1,6 @@
-package org.hopproof.core.commitment;
+package org.hopproof.core.migration;
 
+import org.hopproof.core.commitment.PeerClaims;
 import org.hopproof.core.crypto.Sha256;
 
 /**
@@ -20,9 +21,6 @@ final class TreeHasher {
     static final byte LEAF_TAG = 0x10;
     static final byte NODE_TAG = 0x11;
     static final byte LOCK_TAG = 0x12;
-    static final byte DECOY_TAG = 0x14;
-    static final byte SHARE_TAG = 0x15;
-    static final byte PAD_TAG = 0x16;
 
     private static final int LEAF_INPUT_LENGTH = 14 + LEAF_SECRET_LENGTH;
 

@@ -1,4 +1,4 @@
-package org.hopproof.core.commitment;
+package org.hopproof.core.migration;
 
 import java.util.Arrays;
 import org.hopproof.core.crypto.Sha256;

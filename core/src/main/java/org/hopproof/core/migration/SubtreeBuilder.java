@@ -1,6 +1,7 @@
-package org.hopproof.core.commitment;
+package org.hopproof.core.migration;
 
 import java.util.function.IntUnaryOperator;
+import org.hopproof.core.commitment.PeerClaims;
 import org.hopproof.core.crypto.ConstantTime;
 import org.hopproof.core.crypto.KeyStream;
 import org.hopproof.core.crypto.Sha256;
