@@ -23,6 +23,7 @@ import org.hopproof.net.TomlEditor;
 import org.hopproof.prover.budget.BudgetSettings;
 import org.hopproof.router.bgp.BgpSettings;
 import org.hopproof.router.bmp.BmpSettings;
+import org.hopproof.router.rtr.RtrSettings;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
@@ -81,6 +82,9 @@ public final class NodeConfig {
 
     @JsonInclude(JsonInclude.Include.NON_EMPTY)
     public List<BmpSettings> bmp = List.of();
+
+    @JsonInclude(JsonInclude.Include.NON_EMPTY)
+    public List<RtrSettings> rtr = List.of();
 
     private Path baseDirectory = Path.of("");
 

@@ -23,6 +23,7 @@ import org.hopproof.http.api.NodeServices;
 import org.hopproof.leaks.LeakTracker;
 import org.hopproof.leaks.aspa.AspaSource;
 import org.hopproof.leaks.aspa.AspaStatus;
+import org.hopproof.leaks.filter.FilterPublisher;
 import org.hopproof.log.client.LogClient;
 import org.hopproof.log.client.RemoteLogClient;
 import org.hopproof.log.directory.Federation;
@@ -42,6 +43,7 @@ import org.hopproof.prover.store.StoredNetwork;
 import org.hopproof.router.bgp.BgpSettings;
 import org.hopproof.router.bmp.BmpSettings;
 import org.hopproof.router.enforcement.Enforcement;
+import org.hopproof.router.rtr.RtrSettings;
 import org.hopproof.router.session.RouterListener;
 import org.hopproof.transport.RelaySettings;
 import org.hopproof.verifier.Verifier;
@@ -115,8 +117,10 @@ public final class NodeDaemon implements Closeable {
         resources.push(routerServer);
         LeakTracker leaks = LeakTracker.start(config.leaks, host, settings.dataDirectory(), routerServer::getStatuses);
         resources.push(leaks);
+        FilterPublisher filters = new FilterPublisher(host, leaks, enforcement, routerServer::listFilteringRouters);
+        resources.push(filters);
         NodeServices services =
-                new NodeServices(leaks, startAspaSource(config), routerServer::getStatuses, enforcement);
+                new NodeServices(leaks, startAspaSource(config), routerServer::getStatuses, enforcement, filters);
         // A small host saves two thread hand-offs for each update by reading the streams on its verifiers' loops.
         Transport streamTransport = host.getTransport();
         if (threadCount >= 2 * VERIFIER_LOOPS_PER_STREAM_LOOP) {
@@ -140,6 +144,9 @@ public final class NodeDaemon implements Closeable {
         }
         for (BmpSettings bmp : config.bmp) {
             routerServer.listen(bmp);
+        }
+        for (RtrSettings rtr : config.rtr) {
+            routerServer.listen(rtr, filters::openFilter);
         }
     }
 

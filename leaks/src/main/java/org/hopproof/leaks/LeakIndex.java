@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One network's leaking routes, by session and by incident. Confined to the tracker's thread, except that any thread
- * may call {@link #getCounts}.
+ * may call {@link #getCounts} and {@link #getChangeCount}.
  */
 final class LeakIndex {
     private static final int ABSENT = -1;
@@ -80,6 +80,7 @@ final class LeakIndex {
     private final LongOpenHashSet markedSessionIds = new LongOpenHashSet(0);
     private long routeCount;
     private long unindexedRouteCount;
+    private final AtomicLong changeCount = new AtomicLong();
     private volatile LeakCounts counts = LeakCounts.NONE;
 
     /**
@@ -286,6 +287,7 @@ final class LeakIndex {
     }
 
     void publishCounts() {
+        changeCount.incrementAndGet();
         long heldCount = 0;
         for (Long2ObjectMap.Entry<Session> entry : sessions.long2ObjectEntrySet()) {
             Session session = entry.getValue();
@@ -295,6 +297,10 @@ final class LeakIndex {
                 openIncidents.stream().filter(incident -> !incident.hasRoutes()).count();
         counts = new LeakCounts(
                 routeCount + unindexedRouteCount, heldCount, unindexedRouteCount, openIncidents.size(), unknownCount);
+    }
+
+    long getChangeCount() {
+        return changeCount.get();
     }
 
     /** Returns the counts as of the last {@link #publishCounts}. */

@@ -26,6 +26,7 @@ import org.hopproof.net.TaskGuard;
 import org.hopproof.node.Host;
 import org.hopproof.node.Node;
 import org.hopproof.router.enforcement.EnforcementRules;
+import org.hopproof.router.facts.LeakGroup;
 import org.hopproof.router.session.RouterStatus;
 import org.hopproof.verifier.WatchedTable;
 import org.hopproof.verifier.cache.HeapBudget;
@@ -68,6 +69,9 @@ public final class LeakTracker implements AutoCloseable {
             return queuedBytes < maxBytes / 8 || getFreeBytes(usedBytes + queuedBytes) > 0;
         }
     }
+
+    /** @param changeCount as {@link #getChangeCount} was when the copy was made */
+    public record LeakCopy(List<LeakGroup> groups, long changeCount, long durationNanos) {}
 
     /** Calls {@link WatchedTable#repeatLeakReports} for network {@code asn}. */
     @FunctionalInterface
@@ -292,6 +296,22 @@ public final class LeakTracker implements AutoCloseable {
                             incidents.getIncidents(asn).values(),
                             query,
                             Objects.requireNonNull(indexes.get(asn))::isSessionMarkedStale);
+                },
+                executor);
+    }
+
+    /** Returns a number that rises whenever the listed routes of {@code asn} may have changed. */
+    public long getChangeCount(int asn) {
+        return Objects.requireNonNull(indexes.get(asn)).getChangeCount();
+    }
+
+    public CompletableFuture<LeakCopy> copyLeaks(int asn) {
+        return CompletableFuture.supplyAsync(
+                () -> {
+                    long startNanos = clock.getMonotonicNanos();
+                    List<LeakGroup> groups =
+                            LeakGroups.collectGroups(incidents.getIncidents(asn).values(), incidents.records);
+                    return new LeakCopy(groups, getChangeCount(asn), clock.getMonotonicNanos() - startNanos);
                 },
                 executor);
     }

@@ -21,7 +21,6 @@ import java.util.stream.IntStream;
 import org.hopproof.core.BadInputException;
 import org.hopproof.router.enforcement.EnforcedRouter;
 import org.hopproof.router.enforcement.RejectedRoute;
-import org.hopproof.router.session.RouterStatus;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -86,19 +85,24 @@ public final class RoutePage extends JsonSerializable.Base {
 
     /** Asks the BGP routers what they do with their routes on this page, and completes with the page. */
     public CompletableFuture<RoutePage> addActions(List<EnforcedRouter> routers) {
-        return CompletableFuture.allOf(routers.stream().map(this::addActions).toArray(CompletableFuture<?>[]::new))
+        return CompletableFuture.allOf(routes.stream()
+                        .map(LeakedRoute::clientName)
+                        .distinct()
+                        .flatMap(clientName -> routers.stream().map(router -> addActions(router, clientName)))
+                        .toArray(CompletableFuture<?>[]::new))
                 .thenApplyAsync(unused -> this);
     }
 
-    private CompletableFuture<Void> addActions(EnforcedRouter router) {
-        String clientName = RouterStatus.describeBgpSession(router.getStatus().address());
+    private CompletableFuture<Void> addActions(EnforcedRouter router, String clientName) {
         List<Integer> positions = IntStream.range(0, routes.size())
                 .filter(position -> routes.get(position).clientName().equals(clientName))
                 .boxed()
                 .toList();
-        return router.findRejectedRoutes(positions.stream()
-                        .map(position -> routes.get(position).decodeRoute())
-                        .toList())
+        return router.findRejectedRoutes(
+                        clientName,
+                        positions.stream()
+                                .map(position -> routes.get(position).decodeRoute())
+                                .toList())
                 .thenAccept(found -> found.forEach((index, route) -> rejectedRoutes.put(positions.get(index), route)));
     }
 

@@ -22,7 +22,10 @@ import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
 
 /** The {@code enforcement} commands. Each change prints the settings as they are afterwards. */
-@Command(name = "enforcement", description = "Shows or changes which routes a network's BGP sessions reject.")
+@Command(
+        name = "enforcement",
+        description = "Shows or changes which routes a network's routers reject.",
+        subcommands = FiltersCommand.class)
 public final class EnforcementCommand {
     @Spec
     private CommandSpec spec;

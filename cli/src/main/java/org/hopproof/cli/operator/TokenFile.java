@@ -16,6 +16,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import org.hopproof.core.BadInputException;
 import org.hopproof.net.DurableFiles;
 
 /** Writes link tokens so that the router's user can read them, and nobody outside the file's owner and group can. */
@@ -54,6 +55,17 @@ final class TokenFile {
             }
         });
         return Files.readAttributes(file, PosixFileAttributes.class);
+    }
+
+    /** The file is replaced by a rename, which must not remove a device such as /dev/stdout. */
+    static void checkOutputFile(Path file) {
+        if (Files.isSymbolicLink(file) || (Files.exists(file) && !Files.isRegularFile(file))) {
+            throw new BadInputException("--output " + file + " is not a regular file");
+        }
+        Path directory = file.toAbsolutePath().getParent();
+        if (directory == null || !Files.isDirectory(directory)) {
+            throw new BadInputException("--output " + file + ": the directory " + directory + " does not exist");
+        }
     }
 
     private static boolean isRoot(UserPrincipal user) {

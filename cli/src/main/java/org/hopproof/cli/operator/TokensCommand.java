@@ -4,7 +4,6 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFileAttributes;
 import java.nio.file.attribute.PosixFilePermissions;
@@ -67,7 +66,7 @@ public final class TokensCommand {
     void exportTokens(@Mixin TargetOptions target, @Mixin ExportOptions options) throws IOException {
         Path file = options.outputFile;
         if (file != null) {
-            checkOutputFile(file);
+            TokenFile.checkOutputFile(file);
         }
         LinkTokenList tokens = target.readResource("tokens", LinkTokenList.class);
         String text = switch (options.isJson ? ConfigFormat.JSON : options.format) {
@@ -85,17 +84,6 @@ public final class TokensCommand {
                     .println("Wrote the tokens of " + tokens.links().size() + " links to " + file + " ("
                             + written.owner().getName() + ":" + written.group().getName() + " "
                             + PosixFilePermissions.toString(written.permissions()) + ")");
-        }
-    }
-
-    /** The file is replaced by a rename, which must not remove a device such as /dev/stdout. */
-    private static void checkOutputFile(Path file) {
-        if (Files.isSymbolicLink(file) || (Files.exists(file) && !Files.isRegularFile(file))) {
-            throw new BadInputException("--output " + file + " is not a regular file");
-        }
-        Path directory = file.toAbsolutePath().getParent();
-        if (directory == null || !Files.isDirectory(directory)) {
-            throw new BadInputException("--output " + file + ": the directory " + directory + " does not exist");
         }
     }
 

@@ -51,7 +51,7 @@ final class Dispatcher {
 
     /** Operations that disclose nothing private without the log, and so accept a credential that it has not confirmed. */
     private static final Set<String> LOG_INDEPENDENT_PATHS =
-            Set.of("/status", "/metrics", "status", "verify", "batch", "enforcement/release");
+            Set.of("/status", "/metrics", "status", "verify", "batch", "enforcement/release", "enforcement/filters");
 
     private final Host host;
     private final OriginGuard guard;

@@ -174,7 +174,7 @@ record EnforcementEndpoints(Host host, Enforcement enforcement, LeakTracker leak
 
     List<RouterEnforcement> getRouterStatuses(int asn) {
         return enforcement.getRouters(asn).stream()
-                .map(EnforcedRouter::getStatus)
+                .flatMap(router -> router.listStatuses().stream())
                 .toList();
     }
 

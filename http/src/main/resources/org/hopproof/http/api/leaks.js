@@ -20,7 +20,8 @@ const INCIDENT_STATES = {
 };
 
 /** @type {Record<string, string>} */
-const ACTION_LABELS = { rejected: "rejected", would_reject: "in use: only reported", exempt: "in use: exempt", over_limit: "in use: over the limit" };
+const ACTION_LABELS = { rejected: "rejected", would_reject: "in use: only reported", exempt: "in use: exempt", over_limit: "in use: over the limit",
+  unconfirmed: "filtered, unconfirmed", still_in_use: "in use: the router ignores the filter", not_in_filter: "in use: not in the filter" };
 
 /** The position in a paged listing, and its two buttons. */
 class Pager {

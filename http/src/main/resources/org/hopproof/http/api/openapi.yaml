@@ -390,6 +390,20 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/RejectedRoutes"}
         default: {$ref: "#/components/responses/Error"}
+  /v1/networks/{asn}/enforcement/filters:
+    parameters: [$ref: "#/components/parameters/Asn"]
+    get:
+      operationId: getFilter
+      summary: The import filter that denies the current leaks, in a router's language
+      parameters:
+        - {name: format, in: query, required: true, schema: {type: string, enum: [frr, bird, junos, iosxr, eos, sros]}}
+        - {name: router, in: query, schema: {type: string}, description: The address of the router whose mode applies}
+        - {name: after, in: query, schema: {type: string}, description: Waits up to 1 s while the filter has this version}
+      responses:
+        "200":
+          description: The filter
+          content: {application/json: {schema: {$ref: "#/components/schemas/Filter"}}}
+        default: {$ref: "#/components/responses/Error"}
   /v1/networks/{asn}/enforcement/release:
     parameters: [$ref: "#/components/parameters/Asn"]
     post:
@@ -570,6 +584,15 @@ components:
         cluster_id: {type: string, nullable: true, description: Null unless it differs from the router id.}
         inheriting_aggregate: {type: string, nullable: true, description: An as-set aggregate without its route map. Leaks inside it stay in use.}
         suppresses_fib_pending: {type: boolean, description: Prefixes with only rejected routes keep them.}
+        unfiltered_count: {type: integer, description: The leaks that an import filter should deny and does not.}
+    Filter:
+      type: object
+      properties:
+        version: {type: string, description: Changes with any other field}
+        is_fresh: {type: boolean, description: False while the log is stale and the patterns are only held}
+        pattern_count: {type: integer}
+        kept_route_count: {type: integer}
+        configuration: {type: string}
     RejectedRoutes:
       type: object
       properties:
@@ -584,7 +607,7 @@ components:
         neighbor: {type: integer}
         cause: {type: string, enum: [leak, as_set, malformed_path]}
         leaker: {type: integer, nullable: true}
-        action: {type: string, enum: [rejected, would_reject, exempt, over_limit]}
+        action: {type: string, enum: [rejected, would_reject, exempt, over_limit, unconfirmed, still_in_use, not_in_filter]}
         exemption: {type: string, nullable: true}
         is_unrouted: {type: boolean}
         leak_held: {type: boolean, description: Whether it stays rejected without a proof while the log is stale}
@@ -683,7 +706,7 @@ components:
             incident: {type: integer, format: int64}
             since: {type: string, format: date-time}
             session: {type: string, description: The router session or stream client that announced the route}
-            action: {type: string, enum: [rejected, would_reject, exempt, over_limit], description: In the listing of a BGP router's route}
+            action: {type: string, enum: [rejected, would_reject, exempt, over_limit, unconfirmed, still_in_use, not_in_filter], description: In the listing of a BGP router's route}
             exemption: {type: string, nullable: true}
             neighbor: {$ref: "#/components/schemas/Asn"}
     Incident:

@@ -26,6 +26,7 @@ import org.hopproof.gateway.client.ClientProfile;
 import org.hopproof.leaks.LeakSettings;
 import org.hopproof.leaks.LeakTracker;
 import org.hopproof.leaks.aspa.AspaStatus;
+import org.hopproof.leaks.filter.FilterPublisher;
 import org.hopproof.log.client.InMemoryLog;
 import org.hopproof.net.Address;
 import org.hopproof.net.Clock;
@@ -69,6 +70,7 @@ final class HttpFixture implements AutoCloseable {
     final AtomicLong wallOffsetMillis = new AtomicLong();
     Host host;
     HttpServer server;
+    private FilterPublisher filters;
     private LeakTracker leaks;
     Enforcement enforcement;
 
@@ -108,6 +110,7 @@ final class HttpFixture implements AutoCloseable {
                 new Environment(clock, Transport.Interceptor.NONE));
         enforcement = new Enforcement(new SharedSettings(directory, clock), clock);
         leaks = LeakTracker.start(LeakSettings.DEFAULT, host, directory, () -> routers);
+        filters = new FilterPublisher(host, leaks, enforcement, asn -> List.of());
         server = startServer(HttpSettings.of(FREE_PORT));
     }
 
@@ -116,7 +119,7 @@ final class HttpFixture implements AutoCloseable {
     }
 
     NodeServices createServices() {
-        return new NodeServices(leaks, () -> AspaStatus.OFF, List::of, enforcement);
+        return new NodeServices(leaks, () -> AspaStatus.OFF, List::of, enforcement, filters);
     }
 
     /** Opens a router's session with the node of {@code asn}, and returns what runs calls on it and waits for them. */
@@ -212,6 +215,7 @@ final class HttpFixture implements AutoCloseable {
     @Override
     public void close() throws IOException {
         server.close();
+        filters.close();
         leaks.close();
         enforcement.close();
         host.close();

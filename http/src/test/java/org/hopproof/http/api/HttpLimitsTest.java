@@ -127,7 +127,8 @@ class HttpLimitsTest extends HttpTestBase {
                 usual.leaks(),
                 () -> callCount.incrementAndGet() <= threadCount ? release.join() : AspaStatus.OFF,
                 List::of,
-                usual.enforcement());
+                usual.enforcement(),
+                usual.filters());
         String metricsCredential = fixture.host.findNode(VERIFIER).getProver().findMetricsCredential();
         String request = "GET %s HTTP/1.0\r\nAuthorization: Bearer %s\r\n\r\n";
         try (HttpServer server = HttpServer.start(HttpSettings.of(HttpFixture.FREE_PORT), fixture.host, services)) {

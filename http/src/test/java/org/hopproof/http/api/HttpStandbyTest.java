@@ -23,6 +23,7 @@ import org.hopproof.gateway.client.ClientProfile;
 import org.hopproof.leaks.LeakSettings;
 import org.hopproof.leaks.LeakTracker;
 import org.hopproof.leaks.aspa.AspaStatus;
+import org.hopproof.leaks.filter.FilterPublisher;
 import org.hopproof.log.client.InMemoryLog;
 import org.hopproof.log.client.LogClient;
 import org.hopproof.log.directory.Block;
@@ -295,7 +296,12 @@ class HttpStandbyTest {
             server = HttpServer.start(
                     HttpSettings.of(HttpFixture.FREE_PORT),
                     host,
-                    new NodeServices(leaks, () -> AspaStatus.OFF, List::of, enforcement));
+                    new NodeServices(
+                            leaks,
+                            () -> AspaStatus.OFF,
+                            List::of,
+                            enforcement,
+                            new FilterPublisher(host, leaks, enforcement, asn -> List.of())));
             Address address = server.getAddress();
             client = new ApiClient(
                     new ClientProfile(ASN, address, address, identity.getFingerprint(), network.operatorCredential()));

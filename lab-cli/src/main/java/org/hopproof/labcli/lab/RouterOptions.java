@@ -12,6 +12,7 @@ import org.hopproof.lab.topology.Topology;
 import org.hopproof.net.Address;
 import org.hopproof.router.bgp.BgpSettings;
 import org.hopproof.router.bmp.BmpSettings;
+import org.hopproof.router.rtr.RtrSettings;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -38,11 +39,17 @@ final class RouterOptions {
             description = "With --router-as: a BMP listener (default: 127.0.0.1:11019).")
     private List<String> bmpListen = List.of();
 
+    @Option(
+            names = "--rtr-listen",
+            paramLabel = "ADDRESS",
+            description = "With --router-as: an RTR listener (default: none).")
+    private List<String> rtrListen = List.of();
+
     /** Checks the options and returns the edit that adds the listeners to the network's host. */
     BiConsumer<HostSpec, NodeConfig> createConfigurer(Topology topology, Consumer<String> progress) {
         if (asnText == null) {
-            if (!bgpListen.isEmpty() || !bmpListen.isEmpty()) {
-                throw new BadInputException("--bgp-listen and --bmp-listen need --router-as");
+            if (!bgpListen.isEmpty() || !bmpListen.isEmpty() || !rtrListen.isEmpty()) {
+                throw new BadInputException("--bgp-listen, --bmp-listen and --rtr-listen need --router-as");
             }
             return (host, config) -> {};
         }
@@ -53,10 +60,14 @@ final class RouterOptions {
         }
         BgpSettings bgp = BgpSettings.of(asn, parseAddresses(bgpListen, BgpSettings.DEFAULT_LISTEN), routers);
         BmpSettings bmp = BmpSettings.of(asn, parseAddresses(bmpListen, BmpSettings.DEFAULT_LISTEN), routers);
+        List<RtrSettings> rtr = rtrListen.isEmpty()
+                ? List.of()
+                : List.of(new RtrSettings(Asn.toLong(asn), parseAddresses(rtrListen, List.of()), routers));
         return (host, config) -> {
             if (IntStream.of(host.asns()).anyMatch(hosted -> hosted == asn)) {
                 config.bgp = List.of(bgp);
                 config.bmp = List.of(bmp);
+                config.rtr = rtr;
                 progress.accept(host.name() + " accepts the routers " + routers + " of " + Asn.format(asn) + ": BGP on "
                         + bgp.listen() + ", BMP on " + bmp.listen());
             }

@@ -15,6 +15,7 @@ import org.hopproof.router.enforcement.EnforcementRules;
 import org.hopproof.router.enforcement.Mode;
 import org.hopproof.router.enforcement.RejectedRoute;
 import org.hopproof.router.enforcement.RouterEnforcement;
+import org.hopproof.router.session.RouterStatus;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -60,7 +61,11 @@ final class RouterState implements EnforcedRouter {
     }
 
     @Override
-    public RouterEnforcement getStatus() {
+    public List<RouterEnforcement> listStatuses() {
+        return List.of(status);
+    }
+
+    RouterEnforcement getStatus() {
         return status;
     }
 
@@ -74,7 +79,10 @@ final class RouterState implements EnforcedRouter {
     }
 
     @Override
-    public CompletableFuture<Map<Integer, RejectedRoute>> findRejectedRoutes(List<Update> leaks) {
+    public CompletableFuture<Map<Integer, RejectedRoute>> findRejectedRoutes(String session, List<Update> leaks) {
+        if (!session.equals(RouterStatus.describeBgpSession(address))) {
+            return CompletableFuture.completedFuture(Map.of());
+        }
         return CompletableFuture.supplyAsync(
                 () -> routes == null ? Map.of() : new RejectedRouteListing(routes, address).findRoutes(leaks),
                 eventLoop);

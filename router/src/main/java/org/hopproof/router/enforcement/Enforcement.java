@@ -89,7 +89,7 @@ public final class Enforcement implements AutoCloseable {
     public List<RouterEnforcement> getRouterStatuses() {
         return routersByAsn.values().stream()
                 .flatMap(List::stream)
-                .map(EnforcedRouter::getStatus)
+                .flatMap(router -> router.listStatuses().stream())
                 .toList();
     }
 

@@ -1,6 +1,8 @@
 package org.hopproof.router.enforcement;
 
+import java.util.Objects;
 import org.hopproof.core.path.Update;
+import org.hopproof.formats.text.PrefixText;
 
 /** A prefix as the key of a map or a set. In its order, a prefix is followed by all of its more specific ones. */
 public record PrefixKey(int ipVersion, int length, long high, long low) implements Comparable<PrefixKey> {
@@ -18,6 +20,12 @@ public record PrefixKey(int ipVersion, int length, long high, long low) implemen
         route.prefixLength = length;
         route.prefixHigh = high;
         route.prefixLow = low;
+    }
+
+    public String format() {
+        Update route = new Update();
+        copyTo(route);
+        return Objects.requireNonNull(PrefixText.format(route));
     }
 
     public boolean contains(PrefixKey other) {

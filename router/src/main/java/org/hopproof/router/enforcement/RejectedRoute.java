@@ -33,12 +33,21 @@ public record RejectedRoute(
         Action action,
         @Nullable String exemption,
         boolean isUnrouted) {
-    /** Only {@link #REJECTED} takes the route out of use. */
+    /** Only {@link #REJECTED} says that the route is out of use. */
     public enum Action {
         REJECTED,
         WOULD_REJECT,
         EXEMPT,
-        OVER_LIMIT;
+        OVER_LIMIT,
+
+        /** The import filter denies it, and the router shows only its routes as received. */
+        UNCONFIRMED,
+
+        /** The import filter denies it, but the router shows it as accepted. */
+        STILL_IN_USE,
+
+        /** The import filter has no room for its pattern, or for the routes that it would wrongly deny. */
+        NOT_IN_FILTER;
 
         @JsonValue
         public String getLabel() {

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param inheritingAggregate an "as-set" aggregate that a rejection inside it would withdraw, so that it gets none
  * @param suppressesFibPending whether the router withholds the updates of a prefix that is not installed, so that
  *     prefixes with only rejected routes keep them
+ * @param unfilteredCount the leaks that an import filter should deny, and does not
  */
 public record RouterEnforcement(
         String address,
@@ -27,7 +28,59 @@ public record RouterEnforcement(
         int missingTokenCount,
         @Nullable String clusterId,
         @Nullable String inheritingAggregate,
-        boolean suppressesFibPending) {
+        boolean suppressesFibPending,
+        int unfilteredCount) {
+    /** For a router that takes rejections over BGP. */
+    public RouterEnforcement(
+            String address,
+            Mode mode,
+            int leakCount,
+            int malformedCount,
+            int exemptCount,
+            int unroutedPrefixCount,
+            boolean isOverLimit,
+            int missingTokenCount,
+            @Nullable String clusterId,
+            @Nullable String inheritingAggregate,
+            boolean suppressesFibPending) {
+        this(
+                address,
+                mode,
+                leakCount,
+                malformedCount,
+                exemptCount,
+                unroutedPrefixCount,
+                isOverLimit,
+                missingTokenCount,
+                clusterId,
+                inheritingAggregate,
+                suppressesFibPending,
+                0);
+    }
+
+    public static RouterEnforcement createForFilter(
+            String address,
+            Mode mode,
+            int leakCount,
+            int exemptCount,
+            int unroutedPrefixCount,
+            boolean isOverLimit,
+            int unfilteredCount) {
+        return new RouterEnforcement(
+                address,
+                mode,
+                leakCount,
+                0,
+                exemptCount,
+                unroutedPrefixCount,
+                isOverLimit,
+                0,
+                null,
+                null,
+                false,
+                unfilteredCount);
+    }
+
     public static RouterEnforcement createEmpty(String address, Mode mode) {
         return new RouterEnforcement(address, mode, 0, 0, 0, 0, false, 0, null, null, false);
     }

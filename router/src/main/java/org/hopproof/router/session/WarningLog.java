@@ -3,18 +3,18 @@ package org.hopproof.router.session;
 import org.slf4j.Logger;
 
 /** Logs warnings that a remote party can cause at will: the first few, then only at each power of two. */
-final class WarningLog {
+public final class WarningLog {
     private static final int UNLIMITED_COUNT = 16;
 
     private final Logger log;
     private long count;
 
-    WarningLog(Logger log) {
+    public WarningLog(Logger log) {
         this.log = log;
     }
 
     /** Not thread-safe. */
-    void logWarning(String source, String message) {
+    public void logWarning(String source, String message) {
         count++;
         if (count <= UNLIMITED_COUNT) {
             log.warn("{}: {}", source, message);

@@ -101,7 +101,7 @@ class EnforcementMergeTest {
         }
 
         @Override
-        public CompletableFuture<Map<Integer, RejectedRoute>> findRejectedRoutes(List<Update> leaks) {
+        public CompletableFuture<Map<Integer, RejectedRoute>> findRejectedRoutes(String session, List<Update> leaks) {
             throw new UnsupportedOperationException();
         }
 
@@ -111,7 +111,7 @@ class EnforcementMergeTest {
         }
 
         @Override
-        public RouterEnforcement getStatus() {
+        public List<RouterEnforcement> listStatuses() {
             throw new UnsupportedOperationException();
         }
 

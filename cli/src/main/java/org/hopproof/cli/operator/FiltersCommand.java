@@ -1,0 +1,168 @@
+package org.hopproof.cli.operator;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.lang.ProcessBuilder.Redirect;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.TimeUnit;
+import org.hopproof.cli.TargetOptions;
+import org.hopproof.core.BadInputException;
+import org.hopproof.core.Labels;
+import org.hopproof.gateway.client.ClientProfile;
+import org.hopproof.http.api.ApiClient;
+import org.hopproof.http.api.FilterEndpoint.Report;
+import org.hopproof.net.Clock;
+import org.hopproof.router.facts.RouteFilter;
+import org.hopproof.router.filters.FilterFormat;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+/** The {@code enforcement filters} command. */
+@Command(name = "filters", description = "Prints a router's import filter for the current leaks, or keeps it loaded.")
+final class FiltersCommand implements Callable<Integer> {
+    private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(3);
+    private static final Duration EXEC_TIMEOUT = Duration.ofMinutes(5);
+    private static final long RETRY_MILLIS = 1000;
+
+    @Spec
+    private CommandSpec spec;
+
+    @Mixin
+    private TargetOptions target;
+
+    @Option(
+            names = "--format",
+            paramLabel = "FORMAT",
+            required = true,
+            description = "frr, bird, junos, iosxr, eos or sros.")
+    private FilterFormat format;
+
+    @Option(
+            names = "--router",
+            paramLabel = "ADDRESS",
+            description = "Follows this router's mode. Default: the network's.")
+    private @Nullable String router;
+
+    @Option(names = "--output", paramLabel = "FILE", description = "Replaces FILE atomically, before any --exec.")
+    private @Nullable Path outputFile;
+
+    @Option(
+            names = "--exec",
+            paramLabel = "COMMAND",
+            description = "A shell command that loads the filter, which is its standard input.")
+    private @Nullable String command;
+
+    @Option(names = "--watch", description = "Repeats that on each change, and empties the filter when it is stopped.")
+    private boolean isWatching;
+
+    @Option(
+            names = "--hold-time",
+            paramLabel = "DURATION",
+            description = "With --watch: empties the filter when no host has responded for this long. Default: 20s.")
+    private String holdTimeText = "20s";
+
+    @Option(names = "--empty", description = "A filter that denies nothing, to load first or last. It needs no node.")
+    private boolean isEmpty;
+
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+        Duration holdTime = Durations.parseDuration(holdTimeText);
+        if (holdTime == null || holdTime.toDays() > 365) {
+            throw new BadInputException(
+                    "--hold-time '" + holdTimeText + "' is not a duration from 0 to 365d, such as 20s");
+        }
+        if (isWatching && isEmpty) {
+            throw new BadInputException("--watch and --empty exclude each other");
+        }
+        if (outputFile != null) {
+            TokenFile.checkOutputFile(outputFile);
+        }
+        if (isWatching) {
+            watchFilter(holdTime);
+        } else if (isEmpty) {
+            loadFilter(format.formatFilter(RouteFilter.EMPTY));
+        } else {
+            loadFilter(target.createReadClient()
+                    .get(formatPath(null), Report.class)
+                    .configuration());
+        }
+        return ExitCode.OK;
+    }
+
+    private String formatPath(@Nullable String knownVersion) {
+        return "enforcement/filters?format=" + Labels.format(format)
+                + LeakFilterOptions.formatParameter("router", router)
+                + LeakFilterOptions.formatParameter("after", knownVersion);
+    }
+
+    private FilterWatcher.Host createHost(ClientProfile profile) {
+        ApiClient client = new ApiClient(profile, REQUEST_TIMEOUT);
+        return knownVersion -> client.get(formatPath(knownVersion), Report.class);
+    }
+
+    private void watchFilter(Duration holdTime) throws IOException, InterruptedException {
+        List<FilterWatcher.Host> hosts =
+                target.loadAllProfiles().stream().map(this::createHost).toList();
+        FilterWatcher watcher = new FilterWatcher(
+                hosts,
+                this::loadFilter,
+                format.formatFilter(RouteFilter.EMPTY),
+                holdTime,
+                Clock.SYSTEM,
+                warning -> spec.commandLine().getErr().println("warning: " + warning));
+        Runtime.getRuntime().addShutdownHook(new Thread(watcher::stop, "filter-removal"));
+        while (!spec.commandLine().getOut().checkError()) {
+            if (!watcher.runStep()) {
+                Thread.sleep(RETRY_MILLIS);
+            }
+        }
+    }
+
+    private void loadFilter(String configuration) throws IOException {
+        if (outputFile != null) {
+            TokenFile.writeTokens(outputFile, configuration.getBytes(US_ASCII));
+        }
+        if (command != null) {
+            runCommand(command, configuration);
+        } else if (outputFile == null) {
+            spec.commandLine().getOut().print(configuration);
+            spec.commandLine().getOut().flush();
+        }
+    }
+
+    /** The input is a file, so that a command that does not read it cannot block this process. */
+    private static void runCommand(String script, String input) throws IOException {
+        Path inputFile = Files.createTempFile("hopproof-filter", ".conf");
+        try {
+            Process process = new ProcessBuilder("sh", "-c", script)
+                    .redirectInput(Files.writeString(inputFile, input).toFile())
+                    .redirectOutput(Redirect.INHERIT)
+                    .redirectError(Redirect.INHERIT)
+                    .start();
+            if (!process.waitFor(EXEC_TIMEOUT.toSeconds(), TimeUnit.SECONDS)) {
+                process.descendants().forEach(ProcessHandle::destroyForcibly);
+                process.destroyForcibly();
+                throw new IOException("--exec did not end within " + EXEC_TIMEOUT.toMinutes() + " minutes");
+            }
+            if (process.exitValue() != 0) {
+                throw new IOException("--exec ended with status " + process.exitValue());
+            }
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw new InterruptedIOException("--exec was interrupted");
+        } finally {
+            Files.deleteIfExists(inputFile);
+        }
+    }
+}

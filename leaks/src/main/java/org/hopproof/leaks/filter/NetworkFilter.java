@@ -1,0 +1,197 @@
+package org.hopproof.leaks.filter;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import org.hopproof.leaks.LeakTracker;
+import org.hopproof.leaks.LeakTracker.LeakCopy;
+import org.hopproof.node.Host;
+import org.hopproof.router.enforcement.EnforcementRules;
+import org.hopproof.router.enforcement.Mode;
+import org.hopproof.router.enforcement.PrefixKey;
+import org.hopproof.router.facts.FactTable;
+import org.hopproof.router.facts.FilterSource;
+import org.hopproof.router.facts.FilteringRouter;
+import org.hopproof.router.facts.LeakGroup;
+import org.hopproof.router.facts.RouteFilter;
+import org.hopproof.router.facts.RouterInspection;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Feeds one network's {@link FactTable} with copies of its listed leaks and with inspections of its routers, and publishes
+ * the result. {@link #updateFilter} runs on the publisher's thread and never waits; the other methods are thread-safe.
+ *
+ * <p>Both inputs cost time in proportion to the leaks, on other threads. So each pauses for a multiple of its last duration.
+ */
+public final class NetworkFilter implements FilterSource {
+    private static final int PAUSE_FACTOR = 4;
+    private static final long MAX_COPY_PAUSE_NANOS = TimeUnit.SECONDS.toNanos(4);
+    private static final long MIN_INSPECTION_PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
+    private record Published(RouteFilter filter, EnforcementRules rules) {}
+
+    private record RulesChange(EnforcementRules rules, CompletableFuture<Void> completion) {}
+
+    private final int asn;
+    private final Host host;
+    private final LeakTracker leaks;
+    private final Supplier<List<FilteringRouter>> routers;
+    private final FactTable table;
+    private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
+    private final Queue<RulesChange> rulesChanges = new ConcurrentLinkedQueue<>();
+    private final CompletableFuture<Void> firstFilter = new CompletableFuture<>();
+    private volatile Published published = new Published(RouteFilter.EMPTY, EnforcementRules.DEFAULT);
+    private volatile List<RouterInspection> inspections = List.of();
+
+    /** When a listener was last present. Routers are checked only while something loads the filter. */
+    private volatile long listenedNanos;
+
+    private List<LeakGroup> groups = List.of();
+    private @Nullable CompletableFuture<LeakCopy> pendingCopy;
+    private long copiedChangeCount = -1;
+    private long copyNanos;
+    private Map<LeakGroup.Source, Set<PrefixKey>> releasedPrefixes = Map.of();
+    private @Nullable CompletableFuture<List<RouterInspection>> pendingInspections;
+    private long inspectionNanos;
+
+    NetworkFilter(int asn, Host host, LeakTracker leaks, Supplier<List<FilteringRouter>> routers) {
+        this.asn = asn;
+        this.host = host;
+        this.leaks = leaks;
+        this.routers = routers;
+        table = new FactTable(host.getClock());
+        copyNanos = host.getClock().getMonotonicNanos();
+        inspectionNanos = copyNanos;
+        listenedNanos = copyNanos;
+    }
+
+    /** Completes once the published filter follows {@code rules}. */
+    CompletableFuture<Void> applyRules(EnforcementRules rules) {
+        RulesChange change = new RulesChange(rules, new CompletableFuture<>());
+        rulesChanges.add(change);
+        return change.completion;
+    }
+
+    @SuppressWarnings("ReferenceEquality") // An unchanged filter is the same instance.
+    void updateFilter() {
+        long nowNanos = host.getClock().getMonotonicNanos();
+        RulesChange change = rulesChanges.poll();
+        EnforcementRules rules = change == null ? published.rules : change.rules;
+        boolean hasNewLeaks = pollLeaks(nowNanos);
+        if (pollInspections(nowNanos) || hasNewLeaks || change != null) {
+            table.setLeaks(groups, rules, releasedPrefixes);
+        }
+        RouteFilter filter = table.updateFilter(MirrorState.read(host));
+        if (filter != published.filter || change != null) {
+            published = new Published(filter, rules);
+            listeners.forEach(Runnable::run);
+        }
+        if (change != null) {
+            change.completion.complete(null);
+        }
+        if (copiedChangeCount >= 0 && rulesChanges.isEmpty()) {
+            firstFilter.complete(null);
+        }
+    }
+
+    /** Returns whether {@link #groups} has changed. {@link #copyNanos} is the time of the pending copy, or of the next. */
+    private boolean pollLeaks(long nowNanos) {
+        CompletableFuture<LeakCopy> request = pendingCopy;
+        if (request == null) {
+            if (leaks.getChangeCount(asn) != copiedChangeCount && nowNanos - copyNanos >= 0) {
+                copyNanos = nowNanos;
+                pendingCopy = leaks.copyLeaks(asn);
+            }
+            return false;
+        }
+        if (request.isDone()) {
+            pendingCopy = null;
+            LeakCopy copy = request.join();
+            groups = copy.groups();
+            copiedChangeCount = copy.changeCount();
+            copyNanos = nowNanos + Math.min(PAUSE_FACTOR * copy.durationNanos(), MAX_COPY_PAUSE_NANOS);
+            return true;
+        }
+        // A tracker that hangs on its disk would not report the end of a hold.
+        boolean isOverdue = nowNanos - copyNanos > FactTable.GRACE_NANOS && !groups.isEmpty();
+        groups = isOverdue ? List.of() : groups;
+        return isOverdue;
+    }
+
+    /** Returns whether {@link #releasedPrefixes} has changed. */
+    private boolean pollInspections(long nowNanos) {
+        CompletableFuture<List<RouterInspection>> request = pendingInspections;
+        if (request == null && nowNanos - inspectionNanos >= 0) {
+            inspectionNanos = nowNanos;
+            pendingInspections = inspectRouters(nowNanos);
+        }
+        if (request == null || !request.isDone()) {
+            return false;
+        }
+        pendingInspections = null;
+        inspectionNanos = nowNanos + Math.max(PAUSE_FACTOR * (nowNanos - inspectionNanos), MIN_INSPECTION_PAUSE_NANOS);
+        inspections = request.join();
+        Map<LeakGroup.Source, Set<PrefixKey>> released = new HashMap<>();
+        inspections.forEach(inspection -> released.putAll(inspection.getReleasedPrefixes()));
+        boolean hasChanged = !released.equals(releasedPrefixes);
+        releasedPrefixes = released;
+        return hasChanged;
+    }
+
+    private CompletableFuture<List<RouterInspection>> inspectRouters(long nowNanos) {
+        if (!listeners.isEmpty()) {
+            listenedNanos = nowNanos;
+        }
+        boolean isInUse = nowNanos - listenedNanos < FactTable.GRACE_NANOS;
+        Set<LeakGroup.Source> releasedSources = releasedPrefixes.keySet();
+        List<CompletableFuture<RouterInspection>> requests = new ArrayList<>();
+        for (FilteringRouter router : isInUse ? routers.get() : List.<FilteringRouter>of()) {
+            String session = router.getSessionName();
+            List<LeakGroup> routerGroups = groups.stream()
+                    .filter(group -> group.session().equals(session))
+                    .toList();
+            Published current = published;
+            requests.add(RouterInspection.readFlags(router, routerGroups)
+                    .thenApplyAsync(flags -> new RouterInspection(
+                            router.getAddress(), routerGroups, flags, current.filter, current.rules, releasedSources)));
+        }
+        return CompletableFuture.allOf(requests.toArray(CompletableFuture<?>[]::new))
+                .thenApply(
+                        unused -> requests.stream().map(CompletableFuture::join).toList());
+    }
+
+    List<RouterInspection> getInspections() {
+        return inspections;
+    }
+
+    /** Completes once the filter covers the leaks that were listed when it was opened. */
+    public CompletableFuture<Void> whenReady() {
+        return firstFilter.copy();
+    }
+
+    @Override
+    public RouteFilter getFilter(@Nullable String address) {
+        Published current = published;
+        Mode mode = address == null ? current.rules.getMode() : current.rules.getRouterMode(address);
+        return mode == Mode.ENFORCE ? current.filter : current.filter.withoutPatterns();
+    }
+
+    @Override
+    public void addListener(Runnable listener) {
+        listenedNanos = host.getClock().getMonotonicNanos();
+        listeners.add(listener);
+    }
+
+    @Override
+    public void removeListener(Runnable listener) {
+        listeners.remove(listener);
+    }
+}
