@@ -381,45 +381,42 @@ public final class Directory {
         shapes.writeTo(output);
     }
 
-    /** Reads a snapshot of version 1 to 4. */
+    /** Reads a snapshot of the current version. */
     public static Directory readFrom(ByteBuf input) {
-        return readSnapshot(input, new HostTable());
+        return readSnapshot(input, null);
     }
 
     /** Reads a later snapshot of this log. The result shares the unchanged {@link HostRoute} objects with this one. */
     public Directory readSuccessor(ByteBuf input) {
-        Directory successor = readSnapshot(input, hosts);
+        Directory successor = readSnapshot(input, this);
         if (!Arrays.equals(successor.federation.publicKey(), federation.publicKey())) {
             throw new BadInputException("the snapshot has another federation's public key");
         }
         return successor;
     }
 
-    private static Directory readSnapshot(ByteBuf input, HostTable olderHosts) {
+    private static Directory readSnapshot(ByteBuf input, @Nullable Directory older) {
         int version = input.readByte();
-        if (version > 2) {
-            FeatureLevel.requireSupported(input.readInt());
-        }
-        if (version < 1 || version > FORMAT_VERSION) {
-            Binary.requireVersion("directory snapshot", version, FORMAT_VERSION);
-        }
+        FeatureLevel.requireSupported(input.readInt());
+        Binary.requireVersion("directory snapshot", version, FORMAT_VERSION);
         byte[] federationKey = Binary.readFixed(input, SigningKey.KEY_LENGTH);
         int replicaRevision = input.readInt();
-        Federation federation = Federation.of(federationKey, Binary.readList(input, HostRecord::readFrom));
+        List<HostRecord> replicas = Binary.readList(input, HostRecord::readFrom);
+        // The state digest does not cover the first list, so a relay could forge it.
+        Federation federation =
+                Federation.of(federationKey, older != null && replicaRevision <= 0 ? older.federation.replicas() : replicas);
         ChainHead head = ChainHead.readFrom(input);
         DirectoryEditor editor = new DirectoryEditor(createEmpty(federation));
         editor.replicaRevision = replicaRevision;
-        editor.editHosts().readFrom(input, version);
-        editor.editHosts().reuseRoutes(olderHosts);
-        if (version != 1) {
-            editor.editRelays().readFrom(input);
+        editor.editHosts().readFrom(input);
+        if (older != null) {
+            editor.editHosts().reuseRoutes(older.hosts);
         }
+        editor.editRelays().readFrom(input);
         for (int remaining = Binary.readCount(input); remaining > 0; remaining--) {
-            editor.putNetwork(NetworkRecord.readFrom(input, version));
+            editor.putNetwork(NetworkRecord.readFrom(input));
         }
-        if (version >= 4) {
-            editor.shapes = ShapeTable.readFrom(input, editor::findIndex);
-        }
+        editor.shapes = ShapeTable.readFrom(input, editor::findIndex);
         return new Directory(editor, head);
     }
 }

@@ -88,10 +88,7 @@ record HostSlots(int[] hostIndexes, int committerSlot, int fence, int bindingCou
         output.writeByte(committerSlot).writeInt(fence).writeInt(bindingCount).writeInt(takeoverCount);
     }
 
-    static HostSlots readFrom(ByteBuf input, int version) {
-        if (version == 1) {
-            return createUnfenced(input.readInt(), input.readInt());
-        }
+    static HostSlots readFrom(ByteBuf input) {
         int[] hostIndexes = new int[Directory.SLOT_COUNT];
         Arrays.setAll(hostIndexes, slot -> input.readInt());
         return new HostSlots(hostIndexes, input.readByte(), input.readInt(), input.readInt(), input.readInt());

@@ -44,11 +44,7 @@ final class HostTable {
             Binary.writeOptional(output.writeLong(ledgerSequence).writeInt(routeRevision), route, HostRoute::writeTo);
         }
 
-        static Row readFrom(ByteBuf input, int version) {
-            if (version == 1) {
-                HostRecord host = HostRecord.readFrom(input);
-                return new Row(host.fingerprint(), host.address(), 0, input.readLong(), 0, null);
-            }
+        static Row readFrom(ByteBuf input) {
             return new Row(
                     Binary.readFingerprint(input),
                     Binary.readOptional(input, HostRecord::readAddress),
@@ -155,9 +151,9 @@ final class HostTable {
         Binary.writeList(output, rows, Row::writeTo);
     }
 
-    void readFrom(ByteBuf input, int version) {
+    void readFrom(ByteBuf input) {
         for (int remaining = Binary.readCount(input); remaining > 0; remaining--) {
-            addRow(Row.readFrom(input, version));
+            addRow(Row.readFrom(input));
         }
     }
 }

@@ -135,7 +135,7 @@ record NetworkRecord(
                 .writeLong(securitySequence);
     }
 
-    static NetworkRecord readFrom(ByteBuf input, int version) {
+    static NetworkRecord readFrom(ByteBuf input) {
         int asn = input.readInt();
         int revision = input.readInt();
         if (revision == 0) {
@@ -149,11 +149,11 @@ record NetworkRecord(
                 input.readInt(),
                 Binary.readFixed(input, keyLength),
                 Binary.readFixed(input, keyLength),
-                HostSlots.readFrom(input, version),
+                HostSlots.readFrom(input),
                 input.readInt(),
-                version < 4 ? NO_SHAPE : input.readInt(),
+                input.readInt(),
                 input.readInt(),
                 Binary.readFixed(input, rootLength),
-                version == 1 ? 0 : input.readLong());
+                input.readLong());
     }
 }

@@ -1,5 +1,6 @@
 package org.hopproof.log.wire;
 
+import org.hopproof.log.migration.OldSnapshots;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
@@ -57,7 +58,7 @@ public final class SnapshotCodec {
     public static Directory decodeDirectory(byte[] snapshot) {
         return Binary.decode(snapshot, input -> {
             sliceRegisters(input);
-            return Directory.readFrom(input);
+            return Binary.decode(OldSnapshots.upgradeSnapshot(input), Directory::readFrom);
         });
     }
 

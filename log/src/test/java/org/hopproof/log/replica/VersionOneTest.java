@@ -1,5 +1,6 @@
 package org.hopproof.log.replica;
 
+import org.hopproof.log.wire.SnapshotCodec;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.microraft.model.log.LogEntry;
@@ -23,7 +24,7 @@ class VersionOneTest {
     private static final String HEAD = "17:4c12ae002f0f76c49599aadec595dbd70db9e2532063891daf8e031221a8613e";
 
     private static Directory readSnapshot() throws IOException {
-        return Binary.decode(Files.readAllBytes(FILES.resolve("directory.snapshot")), Directory::readFrom);
+        return SnapshotCodec.decodeDirectory(Files.readAllBytes(FILES.resolve("directory.snapshot")));
     }
 
     private static void assertEqualsSnapshot(Directory directory) throws IOException {
