@@ -37,6 +37,8 @@ import org.hopproof.relay.link.QueueBudget;
 import org.hopproof.relay.link.RelayReport;
 import org.hopproof.relay.link.RequestQueue;
 import org.hopproof.relay.link.Timing;
+import org.hopproof.relay.log.ConnectionDispatcher;
+import org.hopproof.relay.log.LogServer;
 import org.hopproof.relay.store.BundlePeers;
 import org.hopproof.relay.store.BundleService;
 import org.hopproof.relay.store.BundleSettings;
@@ -65,7 +67,7 @@ public final class Relay implements AutoCloseable {
     private final Forwarder forwarder = new Forwarder(relayIndex -> connectIfNeeded(relayIndex, 1));
     private final HostReporter reporter = new HostReporter(forwarder);
     private final ChannelGroup channels = new DefaultChannelGroup(GlobalEventExecutor.INSTANCE, true);
-    private final ObjectLinkedOpenHashSet<Link> handshakes = new ObjectLinkedOpenHashSet<>();
+    private final ObjectLinkedOpenHashSet<Channel> handshakes = new ObjectLinkedOpenHashSet<>();
     private final AtomicInteger connectionCounter = new AtomicInteger();
     private final Ticker ticker;
     private final BundleLinks bundleLinks;
@@ -73,6 +75,7 @@ public final class Relay implements AutoCloseable {
     private final SharedWindow sharedWindow;
     private final Channel serverChannel;
     private final Future<?> connectTicks;
+    private volatile @Nullable LogServer logServer;
 
     /** Keeps its bundles in memory, and takes its threads and its time from {@code transport} alone. */
     public Relay(
@@ -153,6 +156,16 @@ public final class Relay implements AutoCloseable {
         return bundles.isReady();
     }
 
+    /** Passes the later connections of log clients to {@code server}. */
+    public void setLogServer(LogServer server) {
+        logServer = server;
+    }
+
+    /** Returns the total time in which lookups waited for this relay's bandwidth. */
+    public long getCongestedMillis() {
+        return sharedWindow.getCongestedMillis();
+    }
+
     public Address getAddress() {
         return Address.of((InetSocketAddress) serverChannel.localAddress());
     }
@@ -219,15 +232,27 @@ public final class Relay implements AutoCloseable {
     }
 
     private void acceptConnection(Channel channel, SslContext tls) {
-        Connection connection = new Connection(channel, -1, null);
-        connection.attach(tls);
-        Link oldest;
+        channels.add(channel);
+        channel.closeFuture().addListener(closed -> removeHandshake(channel));
+        channel.pipeline()
+                .addLast(
+                        new ConnectionDispatcher(logServer, () -> new Connection(channel, -1, null).attach(tls), () -> {
+                            removeHandshake(channel);
+                            channels.remove(channel);
+                        }));
+        Channel oldest;
         synchronized (handshakes) {
-            handshakes.add(connection);
+            handshakes.add(channel);
             oldest = handshakes.size() > MAX_HANDSHAKE_COUNT ? handshakes.removeFirst() : null;
         }
         if (oldest != null) {
             oldest.close();
+        }
+    }
+
+    private void removeHandshake(Channel channel) {
+        synchronized (handshakes) {
+            handshakes.remove(channel);
         }
     }
 
@@ -485,9 +510,7 @@ public final class Relay implements AutoCloseable {
                 endConnect(connectingPeer);
                 connectingPeer = null;
             }
-            synchronized (handshakes) {
-                handshakes.remove(this);
-            }
+            removeHandshake(channel);
         }
     }
 }

@@ -17,6 +17,7 @@ import org.hopproof.net.MetricsServer;
 import org.hopproof.net.Transport;
 import org.hopproof.relay.link.Frames;
 import org.hopproof.relay.link.QueueBudget;
+import org.hopproof.relay.log.LogServer;
 import org.hopproof.relay.store.BundleSettings;
 
 /** A {@link Relay} with its mirror of the log and its metrics: what {@code hopproof relay} runs. Thread-safe. */
@@ -30,6 +31,7 @@ public final class RelayDaemon implements AutoCloseable {
     private final LogMirror mirror;
     private final Transport transport;
     private final Relay relay;
+    private final LogServer logServer;
 
     private RelayDaemon(RelayConfig config, Environment environment, Deque<Runnable> closers) throws IOException {
         this.closers = closers;
@@ -60,6 +62,10 @@ public final class RelayDaemon implements AutoCloseable {
                 QueueBudget.createDefault(),
                 bundleSettings);
         closers.push(relay::close);
+        logServer = new LogServer(
+                identity, client, () -> mirror.getView().directory(), relay::getCongestedMillis, environment);
+        closers.push(logServer::close);
+        relay.setLogServer(logServer);
         if (config.metricsListen != null) {
             closers.push(MetricsServer.start(config.metricsListen, metrics -> addMetrics(metrics, environment))::close);
         }
@@ -93,6 +99,7 @@ public final class RelayDaemon implements AutoCloseable {
 
     private void addMetrics(MetricSet metrics, Environment environment) {
         relay.getBundleStatistics().addMetrics(metrics);
+        logServer.addMetrics(metrics);
         RelayStatistics statistics = relay.getStatistics();
         metrics.addCounter(
                 "relay_forwarded_messages",

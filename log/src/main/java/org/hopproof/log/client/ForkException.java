@@ -7,7 +7,12 @@ import org.hopproof.log.directory.ChainHead;
 public final class ForkException extends IOException {
     private static final long serialVersionUID = 1;
 
-    ForkException(ChainHead known, ChainHead offered) {
+    /** Returns whether {@code failure}, which a future may have wrapped, is of this class. */
+    public static boolean isCauseOf(Throwable failure) {
+        return failure instanceof ForkException || failure.getCause() instanceof ForkException;
+    }
+
+    public ForkException(ChainHead known, ChainHead offered) {
         super("the log was rolled back or has forked: this process has read up to " + known + ", but the log has "
                 + offered + "; if the federation operator confirms a forced recovery, restart this process");
     }

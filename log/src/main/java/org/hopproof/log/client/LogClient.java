@@ -30,6 +30,14 @@ public interface LogClient extends AutoCloseable {
     CompletableFuture<Directory> sync(Directory known);
 
     /**
+     * Like {@link #sync(Directory)}, for the syncs of a fixed schedule. Relays and the replicas' metrics see these, so
+     * their times must not depend on writes.
+     */
+    default CompletableFuture<Directory> poll(Directory known) {
+        return sync(known);
+    }
+
+    /**
      * Returns some of the blocks from {@code height} on, with their signatures. Fails with a {@link
      * MissingBlockException} only if every replica replies that it lacks that block.
      */

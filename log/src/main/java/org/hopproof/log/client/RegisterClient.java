@@ -22,4 +22,9 @@ public interface RegisterClient {
      * It takes one round trip of constant size if they are unchanged, and are all those of which this key is a subscriber.
      */
     CompletableFuture<RegisterSync> sync(Directory known, List<RegisterQuery> queries);
+
+    /** Like {@link #sync}, for the syncs of a fixed schedule; see {@link LogClient#poll}. */
+    default CompletableFuture<RegisterSync> poll(Directory known, List<RegisterQuery> queries) {
+        return sync(known, queries);
+    }
 }

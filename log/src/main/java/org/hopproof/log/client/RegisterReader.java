@@ -6,12 +6,12 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import org.hopproof.log.directory.Directory;
+import org.hopproof.log.head.SyncResult;
 import org.hopproof.log.register.CiphertextHash;
 import org.hopproof.log.register.RegisterQuery;
 import org.hopproof.log.register.RegisterRead;
 import org.hopproof.log.register.RegisterSync;
 import org.hopproof.log.wire.SyncRequest;
-import org.hopproof.log.wire.SyncResponse;
 
 /**
  * One {@link RegisterClient#sync}. It asks with the digest first, and names the registers only if that differs. A long
@@ -19,27 +19,30 @@ import org.hopproof.log.wire.SyncResponse;
  * all. Its steps run one at a time.
  */
 final class RegisterReader {
-    /** {@code directory} is the result of the response's update. */
-    record Synced(Directory directory, SyncResponse response) {}
-
-    private final BiFunction<Directory, SyncRequest, CompletableFuture<Synced>> sender;
+    private final BiFunction<Directory, SyncRequest, CompletableFuture<SyncResult>> sender;
     private final List<RegisterQuery> queries;
     private final Map<Integer, RegisterRead> changes = new HashMap<>();
 
-    RegisterReader(BiFunction<Directory, SyncRequest, CompletableFuture<Synced>> sender, List<RegisterQuery> queries) {
+    RegisterReader(
+            BiFunction<Directory, SyncRequest, CompletableFuture<SyncResult>> sender, List<RegisterQuery> queries) {
         this.sender = sender;
         this.queries = List.copyOf(queries);
     }
 
-    CompletableFuture<RegisterSync> readRegisters(Directory known) {
+    /** A periodic read keeps the schedule that relays see, and a first one gets its snapshot from a relay, so both begin with a head read. */
+    CompletableFuture<RegisterSync> readRegisters(Directory known, boolean isPeriodic) {
         CiphertextHash digest = CiphertextHash.ZERO;
         for (RegisterQuery query : queries) {
             if (query.knownHash() == null) {
-                return sendQueries(known);
+                return isPeriodic || known.getHeight() == 0
+                        ? sender.apply(known, new SyncRequest(known.getHeight(), null, List.of(), isPeriodic))
+                                .thenCompose(synced -> sendQueries(synced.directory()))
+                        : sendQueries(known);
             }
             digest = digest.xor(query.knownHash());
         }
-        return sendRequest(known, new SyncRequest(known.getHeight(), queries.isEmpty() ? null : digest, List.of()));
+        return sendRequest(
+                known, new SyncRequest(known.getHeight(), queries.isEmpty() ? null : digest, List.of(), isPeriodic));
     }
 
     private CompletableFuture<RegisterSync> sendQueries(Directory known) {
@@ -58,8 +61,8 @@ final class RegisterReader {
 
     private CompletableFuture<RegisterSync> sendRequest(Directory known, SyncRequest request) {
         return sender.apply(known, request).thenCompose(synced -> {
-            changes.putAll(synced.response().reads());
-            return synced.response().isConfirmed()
+            changes.putAll(synced.reads());
+            return synced.isConfirmed()
                     ? CompletableFuture.completedFuture(new RegisterSync(synced.directory(), changes))
                     : sendQueries(synced.directory());
         });

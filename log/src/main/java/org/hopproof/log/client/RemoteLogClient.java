@@ -16,6 +16,7 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
@@ -28,6 +29,11 @@ import org.hopproof.log.directory.Federation;
 import org.hopproof.log.directory.NetworkKeys;
 import org.hopproof.log.directory.Outcome;
 import org.hopproof.log.directory.SigningKey;
+import org.hopproof.log.head.DirectoryBuilder;
+import org.hopproof.log.head.HostRelays;
+import org.hopproof.log.head.RelayMethod;
+import org.hopproof.log.head.RelayedReader;
+import org.hopproof.log.head.SyncResult;
 import org.hopproof.log.register.RegisterQuery;
 import org.hopproof.log.register.RegisterRead;
 import org.hopproof.log.register.RegisterSync;
@@ -43,6 +49,7 @@ import org.hopproof.log.wire.SyncResponse;
 import org.hopproof.net.Binary;
 import org.hopproof.net.Clock;
 import org.hopproof.net.Environment;
+import org.hopproof.net.Fingerprint;
 import org.hopproof.net.HostRecord;
 import org.hopproof.net.Identity;
 import org.hopproof.net.Transport;
@@ -52,7 +59,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A client of the replicas. It stays with the replica that its {@link ReplicaSelector} names, and
- * moves to another on any failure. Any replica serves both syncs and appends. All state is confined to its one thread.
+ * moves to another on any failure. Any replica serves both syncs and appends. A host whose route has a shared relay gets heads,
+ * blocks and snapshots through that instead, with a {@link RelayedReader}. All state is confined to its one thread.
  */
 public final class RemoteLogClient implements LogClient, RegisterClient {
     /** The most commands or transactions in one request. A request is never split between blocks. */
@@ -64,11 +72,18 @@ public final class RemoteLogClient implements LogClient, RegisterClient {
     private static final long APPEND_TIMEOUT_MILLIS = 15_000;
     private static final long MAX_RETRY_DELAY_MILLIS = 250;
 
+    /** Longer than the interval of a host that has no relay. */
+    private static final long IDLE_TIMEOUT_MILLIS = 7000;
+
+    /** A sync this soon after a write is direct, since a relay could date the write by it. */
+    private static final long WRITE_SYNC_NANOS = TimeUnit.SECONDS.toNanos(5);
+
     private final Identity identity;
+    private final Fingerprint fingerprint;
     private final Transport transport;
     private final EventLoop eventLoop;
     private final Map<HostRecord, RpcClient> connections = new HashMap<>();
-    private final Set<Request<?>> pending = ConcurrentHashMap.newKeySet();
+    private final Set<CompletableFuture<?>> pending = ConcurrentHashMap.newKeySet();
     private final SnapshotCheck snapshotCheck = new SnapshotCheck(this::createConnection);
     private final KnownReplicas knownReplicas;
     private final Clock clock;
@@ -80,21 +95,46 @@ public final class RemoteLogClient implements LogClient, RegisterClient {
     private volatile List<Map.Entry<Integer, SigningKey>> signers;
     private int signerCursor;
     private int concurrentCount;
+    private final boolean isTransportShared;
+    private final RelayedReader relayedReader;
+    private final RelayPorts relayPorts = new RelayPorts();
+    private long lastWriteNanos;
+    private volatile boolean isClosed;
 
     private RemoteLogClient(
             Federation federation,
             Identity identity,
             List<Map.Entry<Integer, SigningKey>> signers,
             Environment environment) {
+        this(federation, identity, signers, environment, null, new DirectoryBuilder());
+    }
+
+    private RemoteLogClient(
+            Federation federation,
+            Identity identity,
+            List<Map.Entry<Integer, SigningKey>> signers,
+            Environment environment,
+            @Nullable Transport sharedTransport,
+            DirectoryBuilder builder) {
         if (federation.replicas().isEmpty() || signers.isEmpty()) {
             throw new BadInputException("a log client needs at least one replica and one network key");
         }
         knownReplicas = new KnownReplicas(federation);
         this.identity = identity;
+        fingerprint = identity.getFingerprint();
         this.signers = signers;
         clock = environment.clock();
-        transport = new Transport("log-client", 1, environment.interceptor());
+        lastWriteNanos = clock.getMonotonicNanos() - WRITE_SYNC_NANOS;
+        isTransportShared = sharedTransport != null;
+        transport =
+                sharedTransport != null ? sharedTransport : new Transport("log-client", 1, environment.interceptor());
         eventLoop = transport.getNextEventLoop();
+        relayedReader = new RelayedReader(
+                identity,
+                relayPorts,
+                builder,
+                clock,
+                new SplittableRandom(ThreadLocalRandom.current().nextLong()));
     }
 
     /** Creates a host's client. It gets access while the host is bound, or any of {@code hostedKeys} is admitted. */
@@ -103,6 +143,23 @@ public final class RemoteLogClient implements LogClient, RegisterClient {
         List<Map.Entry<Integer, SigningKey>> signers = new ArrayList<>();
         hostedKeys.forEach((asn, keys) -> signers.add(Map.entry(asn, keys.getSigner())));
         return new RemoteLogClient(federation, identity, signers, environment);
+    }
+
+    /** Creates one of many hosts' clients on {@code transport}, which has one event loop and stays open. */
+    public static RemoteLogClient createOnTransport(
+            Federation federation,
+            Identity identity,
+            int asn,
+            NetworkKeys keys,
+            Transport transport,
+            DirectoryBuilder builder) {
+        return new RemoteLogClient(
+                federation,
+                identity,
+                List.of(Map.entry(asn, keys.getSigner())),
+                Environment.SYSTEM,
+                transport,
+                builder);
     }
 
     /** Creates a client that needs no network's key: for a bound host, or for a listed relay, which may only read. */
@@ -183,17 +240,65 @@ public final class RemoteLogClient implements LogClient, RegisterClient {
 
     @Override
     public CompletableFuture<RegisterSync> sync(Directory known, List<RegisterQuery> queries) {
-        return new RegisterReader(this::sendSync, queries).readRegisters(known);
+        return readRegisters(known, queries, false);
     }
 
-    private CompletableFuture<RegisterReader.Synced> sendSync(Directory known, SyncRequest sync) {
-        Request<SyncResponse> request = startRequest(Method.SYNC, sync.toBytes(), SyncResponse::readFrom);
+    @Override
+    public CompletableFuture<Directory> poll(Directory known) {
+        return poll(known, List.of()).thenApply(RegisterSync::directory);
+    }
+
+    @Override
+    public CompletableFuture<RegisterSync> poll(Directory known, List<RegisterQuery> queries) {
+        return readRegisters(known, queries, true);
+    }
+
+    private CompletableFuture<RegisterSync> readRegisters(
+            Directory known, List<RegisterQuery> queries, boolean isPeriodic) {
+        return new RegisterReader(this::sendSync, queries).readRegisters(known, isPeriodic);
+    }
+
+    private CompletableFuture<SyncResult> sendSync(Directory known, SyncRequest request) {
+        if (!request.queries().isEmpty()) {
+            return syncDirectly(known, request, true);
+        }
+        CompletableFuture<SyncResult> result = new CompletableFuture<>();
+        startOnEventLoop(
+                result,
+                () -> chooseRoute(known, request).whenComplete((synced, failure) -> {
+                    if (failure == null) {
+                        result.complete(synced);
+                    } else {
+                        result.completeExceptionally(failure);
+                    }
+                }));
+        return result;
+    }
+
+    /** A snapshot from a replica is compared with the others at direct syncs. */
+    private CompletableFuture<SyncResult> chooseRoute(Directory known, SyncRequest request) {
+        boolean followsWrite = !request.isPeriodic() && clock.getMonotonicNanos() - lastWriteNanos < WRITE_SYNC_NANOS;
+        boolean needsWitness =
+                snapshotCheck.isPending() && knownReplicas.getReplicas().size() > 1;
+        if (!(followsWrite || needsWitness)
+                || HostRelays.find(known, fingerprint).relays().isEmpty()) {
+            return relayedReader.sync(known, request);
+        }
+        return syncDirectly(known, request, false)
+                .exceptionallyComposeAsync(
+                        failure -> snapshotCheck.isContradicted()
+                                ? CompletableFuture.failedFuture(failure)
+                                : relayedReader.sync(known, request),
+                        eventLoop);
+    }
+
+    private CompletableFuture<SyncResult> syncDirectly(Directory known, SyncRequest sync, boolean isRetried) {
+        Request<SyncResponse> request = startRequest(Method.SYNC, sync.toBytes(), SyncResponse::readFrom, isRetried);
         return request.result.thenComposeAsync(
                 response -> applyResponse(known, response, Objects.requireNonNull(request.server)), eventLoop);
     }
 
-    private CompletableFuture<RegisterReader.Synced> applyResponse(
-            Directory known, SyncResponse response, HostRecord server) {
+    private CompletableFuture<SyncResult> applyResponse(Directory known, SyncResponse response, HostRecord server) {
         DirectoryUpdate update = response.update();
         if (!update.ancestor().equals(known.getHead())) {
             // This replica may lead alone from an old image of its machine, while the others have the log.
@@ -213,7 +318,7 @@ public final class RemoteLogClient implements LogClient, RegisterClient {
                     }
                 })
                 .thenCompose(ignored -> updateReplicas(directory, server))
-                .thenApply(ignored -> new RegisterReader.Synced(directory, response));
+                .thenApply(ignored -> new SyncResult(directory, response.isConfirmed(), response.reads()));
     }
 
     private void leaveReplica(HostRecord failed) {
@@ -269,35 +374,116 @@ public final class RemoteLogClient implements LogClient, RegisterClient {
     }
 
     private RpcClient createConnection(HostRecord replica) {
-        return new RpcClient(transport, identity, replica, SessionGrant.createHello(this::signGrant));
+        return createConnection(transport, replica).setIdleTimeout(IDLE_TIMEOUT_MILLIS);
+    }
+
+    /** Returns a connection with this client's key and grant, which the caller closes. Thread-safe. */
+    public RpcClient createConnection(Transport connectionTransport, HostRecord replica) {
+        return new RpcClient(connectionTransport, identity, replica, SessionGrant.createHello(this::signGrant));
     }
 
     private SessionGrant signGrant() {
         List<Map.Entry<Integer, SigningKey>> known = signers;
         Map.Entry<Integer, SigningKey> signer = known.get(signerCursor % known.size());
-        return SessionGrant.sign(getFederation(), signer.getKey(), signer.getValue(), identity.getFingerprint());
+        return SessionGrant.sign(getFederation(), signer.getKey(), signer.getValue(), fingerprint);
     }
 
     private <T> CompletableFuture<T> callAny(Method method, byte[] payload, Function<ByteBuf, T> reader) {
-        return startRequest(method, payload, reader).result;
+        return startRequest(method, payload, reader, true).result;
     }
 
-    private <T> Request<T> startRequest(Method method, byte[] payload, Function<ByteBuf, T> reader) {
-        Request<T> request = new Request<>(method, payload, reader);
-        pending.add(request);
-        request.result.whenComplete((value, failure) -> pending.remove(request));
-        try {
-            eventLoop.execute(request::sendAttempt);
-        } catch (RejectedExecutionException e) {
-            request.result.completeExceptionally(new IOException("the log client is closed"));
-        }
+    private <T> Request<T> startRequest(Method method, byte[] payload, Function<ByteBuf, T> reader, boolean isRetried) {
+        Request<T> request = new Request<>(method, payload, reader, isRetried);
+        startOnEventLoop(request.result, request::sendAttempt);
         return request;
+    }
+
+    /** Runs {@code task}, and fails {@code result} if this client is closed before that completes. */
+    @SuppressWarnings("CollectionUndefinedEquality")
+    private void startOnEventLoop(CompletableFuture<?> result, Runnable task) {
+        pending.add(result);
+        result.whenComplete((value, failure) -> pending.remove(result));
+        try {
+            if (isClosed) {
+                throw new RejectedExecutionException();
+            }
+            eventLoop.execute(task);
+        } catch (RejectedExecutionException e) {
+            result.completeExceptionally(new IOException("the log client is closed"));
+        }
     }
 
     @Override
     public void close() {
-        transport.close();
-        pending.forEach(request -> request.result.completeExceptionally(new IOException("the log client is closed")));
+        isClosed = true;
+        if (isTransportShared) {
+            eventLoop.execute(() -> {
+                connections.values().forEach(RpcClient::close);
+                relayPorts.connectionsByRelay.values().forEach(RpcClient::close);
+            });
+        } else {
+            transport.close();
+        }
+        pending.forEach(result -> result.completeExceptionally(new IOException("the log client is closed")));
+    }
+
+    private final class RelayPorts implements RelayedReader.Ports {
+        final Map<HostRecord, RpcClient> connectionsByRelay = new HashMap<>();
+
+        @Override
+        public CompletableFuture<byte[]> callRelay(HostRecord relay, RelayMethod method, byte[] payload) {
+            return isClosed
+                    ? new CompletableFuture<>()
+                    : connectionsByRelay
+                            .computeIfAbsent(relay, this::connectRelay)
+                            .call(method, payload);
+        }
+
+        private RpcClient connectRelay(HostRecord relay) {
+            return new RpcClient(transport, identity, relay, null)
+                    .setIdleTimeout(IDLE_TIMEOUT_MILLIS * 2)
+                    .setUntrustedServer(RelayMethod.SERVER_NAME, RelayMethod.MAX_RESPONSE_LENGTH);
+        }
+
+        @Override
+        public void disconnectRelay(HostRecord relay) {
+            RpcClient connection = connectionsByRelay.remove(relay);
+            if (connection != null) {
+                connection.close();
+            }
+        }
+
+        @Override
+        public CompletableFuture<HostRelays> fetchRelays() {
+            return callAny(Method.LIST_RELAYS, new byte[0], HostRelays::readFrom);
+        }
+
+        @Override
+        public CompletableFuture<SyncResult> syncDirectly(Directory known, SyncRequest request, boolean isRetried) {
+            return RemoteLogClient.this.syncDirectly(known, request, isRetried);
+        }
+
+        @Override
+        public List<HostRecord> getReplicas() {
+            return knownReplicas.getReplicas();
+        }
+
+        @Override
+        public void recordDirectory(Directory directory, boolean areVotersPublished) {
+            knownReplicas.recordDirectory(directory);
+            if (areVotersPublished && knownReplicas.isReplacementPending()) {
+                knownReplicas.recordVoters(directory.getFederation().replicas());
+            }
+        }
+
+        @Override
+        public Runnable scheduleTask(long delayMillis, Runnable task) {
+            if (isClosed) {
+                return () -> {};
+            }
+            Future<?> scheduled = eventLoop.schedule(task, delayMillis, TimeUnit.MILLISECONDS);
+            return () -> scheduled.cancel(false);
+        }
     }
 
     private final class Request<T> {
@@ -305,13 +491,15 @@ public final class RemoteLogClient implements LogClient, RegisterClient {
         private final Method method;
         private final byte[] payload;
         private final Function<ByteBuf, T> reader;
+        private final boolean isRetried;
         private final long startNanos = System.nanoTime();
         private final Set<HostRecord> replicasWithoutBlock = new HashSet<>();
         private @Nullable HostRecord server;
         private int failureCount;
         private int denialCount;
 
-        Request(Method method, byte[] payload, Function<ByteBuf, T> reader) {
+        Request(Method method, byte[] payload, Function<ByteBuf, T> reader, boolean isRetried) {
+            this.isRetried = isRetried;
             this.method = method;
             this.payload = payload;
             this.reader = reader;
@@ -332,11 +520,12 @@ public final class RemoteLogClient implements LogClient, RegisterClient {
             getConnection(selected).call(method, payload, reader).whenComplete((value, failure) -> {
                 concurrentCount--;
                 if (failure == null) {
+                    lastWriteNanos = isWrite() ? clock.getMonotonicNanos() : lastWriteNanos;
                     result.complete(value);
                 } else {
                     handleFailure(selected, RpcException.from(failure));
                 }
-                if (!waitingWrites.isEmpty() && concurrentCount < MAX_CONCURRENT_COUNT && !eventLoop.isShuttingDown()) {
+                if (!waitingWrites.isEmpty() && concurrentCount < MAX_CONCURRENT_COUNT && !isClosed) {
                     waitingWrites.remove().sendAttempt();
                 }
             });
@@ -354,12 +543,12 @@ public final class RemoteLogClient implements LogClient, RegisterClient {
                 signerCursor = (signerCursor + 1) % signers.size();
                 denialCount++;
             }
-            long timeoutMillis = isWrite() ? APPEND_TIMEOUT_MILLIS : READ_TIMEOUT_MILLIS;
+            long timeoutMillis = isWrite() ? APPEND_TIMEOUT_MILLIS : isRetried ? READ_TIMEOUT_MILLIS : 0;
             boolean isEachReplicaTried =
                     failureCount >= knownReplicas.getReplicas().size();
             if (failure.getCode() == RpcException.Code.MALFORMED || denialCount >= signers.size()) {
                 result.completeExceptionally(failure);
-            } else if (eventLoop.isShuttingDown()
+            } else if (isClosed
                     || (isEachReplicaTried
                             && System.nanoTime() - startNanos > TimeUnit.MILLISECONDS.toNanos(timeoutMillis))) {
                 result.completeExceptionally(

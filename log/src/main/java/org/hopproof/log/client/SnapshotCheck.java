@@ -36,6 +36,15 @@ final class SnapshotCheck {
         this.connector = connector;
     }
 
+    /** Returns whether a replica has contradicted the last snapshot, or none has confirmed it. */
+    boolean isPending() {
+        return unconfirmedSource != null;
+    }
+
+    boolean isContradicted() {
+        return isContradicted;
+    }
+
     /** Fails if {@code directory}, which results from a response of {@code server}, must not be used. */
     CompletableFuture<Void> checkDirectory(
             Directory directory, HostRecord server, boolean hasSnapshot, List<HostRecord> replicas) {

@@ -20,6 +20,11 @@ public record Block(ChainHead head, byte[] operations, byte[] signatures) {
             return Binary.decode(operations, input -> Binary.readList(input, Operation::readFrom));
         }
 
+        /** Returns the head after this block, without decoding it. */
+        public ChainHead extendHead(ChainHead previous) {
+            return previous.extend(operations, signatureHash);
+        }
+
         public void writeTo(ByteBuf output) {
             Binary.writeBytes(output, operations);
             output.writeBytes(signatureHash);

@@ -403,8 +403,8 @@ public final class Directory {
         int replicaRevision = input.readInt();
         List<HostRecord> replicas = Binary.readList(input, HostRecord::readFrom);
         // The state digest does not cover the first list, so a relay could forge it.
-        Federation federation =
-                Federation.of(federationKey, older != null && replicaRevision <= 0 ? older.federation.replicas() : replicas);
+        Federation federation = Federation.of(
+                federationKey, older != null && replicaRevision <= 0 ? older.federation.replicas() : replicas);
         ChainHead head = ChainHead.readFrom(input);
         DirectoryEditor editor = new DirectoryEditor(createEmpty(federation));
         editor.replicaRevision = replicaRevision;

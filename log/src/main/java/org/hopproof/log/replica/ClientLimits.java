@@ -27,6 +27,7 @@ final class ClientLimits {
     private static final int INEFFECTIVE_COMMANDS_PER_SECOND = 200;
     private static final int READS_PER_SECOND = 1000;
     private static final int BYTES_PER_READ = 32 << 10;
+    private static final int HEAD_READS_PER_READ = 64;
 
     static final int WRITE_BURST_COUNT = 1000;
     static final int WRITE_BURST_KIB = 32 << 10;
@@ -119,6 +120,11 @@ final class ClientLimits {
     /** Charges for the length of a read's request, in addition to {@link #chargeRead}. */
     void chargeRequest(int account, int byteCount) {
         reads.takeTokens(account, byteCount / BYTES_PER_READ);
+    }
+
+    /** Charges a relay for a batch, in addition to {@link #chargeRead}. */
+    void chargeHeadReads(int account, int count) {
+        reads.takeTokens(account, count / HEAD_READS_PER_READ);
     }
 
     void checkCommands(int account, List<Command> commands) {

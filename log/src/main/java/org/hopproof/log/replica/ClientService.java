@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Supplier;
 import org.hopproof.core.path.Asn;
@@ -33,7 +34,7 @@ final class ClientService {
     private static final int TARGET_READ_LENGTH = 8 << 20;
 
     /** Who is on a connection: the TLS key, the verified grant for it, and its account in {@link ClientLimits}. */
-    record Client(Fingerprint key, SessionGrant grant, int account) {}
+    record Client(Fingerprint key, SessionGrant grant, int account, AtomicBoolean isCounted) {}
 
     final ClientLimits limits;
 
@@ -67,24 +68,32 @@ final class ClientService {
                     RpcException.Code.DENIED, "the session grant was signed for another federation or key");
         }
         return authorizeKey(key, grant).thenApply(ignored -> {
-            Client client = new Client(key, grant, findAccount(key, grant));
+            Client client = new Client(key, grant, findAccount(key, grant), new AtomicBoolean());
             limits.addConnection(client.account());
-            sessionCount.increment();
             return client;
         });
     }
 
     void closeSession(Client client) {
         limits.removeConnection(client.account());
-        sessionCount.decrement();
+        if (client.isCounted().getAndSet(true)) {
+            sessionCount.decrement();
+        }
+    }
+
+    /** Counts periodic reads and their connection. Any other request may belong to a private write, which the metrics must not date. */
+    void recordPolls(Client client, int count, boolean isServed) {
+        (isServed ? servedSyncCount : failedSyncCount).add(count);
+        if (!client.isCounted().getAndSet(true)) {
+            sessionCount.increment();
+        }
     }
 
     void collectMetrics(MetricSet metrics) {
-        metrics.addGauge(
-                "replica_client_sessions", "Authorized connections of hosts, relays and operators.", sessionCount);
+        metrics.addGauge("replica_client_sessions", "Connections that carry periodic syncs.", sessionCount);
         metrics.addCounter(
                 "replica_syncs",
-                "Syncs, by result.",
+                "Periodic direct syncs, and head reads through relays, by result.",
                 "result",
                 Map.of("served", servedSyncCount, "failed", failedSyncCount));
     }
@@ -155,7 +164,6 @@ final class ClientService {
                         limits.chargeRead(client.account(), response == null ? 0 : response.readableBytes()));
     }
 
-    /** A request with queries follows a private write, so the metrics do not count it. */
     CompletableFuture<ByteBuf> serveSync(Client client, byte[] payload) {
         return serveRead(client, () -> {
             limits.chargeRequest(client.account(), payload.length);
@@ -163,8 +171,11 @@ final class ClientService {
             CompletableFuture<Void> current = authorizeWhenCurrent(client.key(), client.grant());
             return request.queries().isEmpty()
                     ? current.thenApply(ignored -> createResponse(client, request))
-                            .whenComplete((response, failure) ->
-                                    (failure == null ? servedSyncCount : failedSyncCount).increment())
+                            .whenComplete((response, failure) -> {
+                                if (request.isPeriodic()) {
+                                    recordPolls(client, 1, failure == null);
+                                }
+                            })
                     : current.thenApplyAsync(ignored -> createResponse(client, request), ciphertextReader);
         });
     }

@@ -10,6 +10,8 @@ import org.hopproof.log.directory.Block;
 import org.hopproof.log.directory.ChainHead;
 import org.hopproof.log.directory.Directory;
 import org.hopproof.log.directory.StateHasher;
+import org.hopproof.log.head.FeedView;
+import org.hopproof.log.head.RecentDeltas;
 import org.hopproof.log.register.LogState;
 import org.hopproof.log.register.RegisterTable;
 import org.hopproof.log.storage.HistoryFile;
@@ -24,17 +26,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class DirectoryFeed {
     private static final int MAX_DIGEST_COUNT = 16_384;
-    private static final int SNAPSHOT_BYTES_PER_ASN = 160;
 
     /** {@code update} leads to the directory of {@code state}. */
     record Read(LogState state, DirectoryUpdate update) {}
-
-    private record View(long appliedIndex, LogState state, RecentDeltas deltas) {
-        @Nullable
-        DirectoryUpdate findUpdate(long height, long maxBytesPerAsn) {
-            return deltas.findUpdate(height, maxBytesPerAsn * state.directory().getSize());
-        }
-    }
 
     private record Snapshot(long height, byte[] encoded) {}
 
@@ -43,12 +37,20 @@ final class DirectoryFeed {
     private final NavigableMap<Long, CompletableFuture<Void>> waitersByIndex = new TreeMap<>();
     private final NavigableMap<Long, byte[]> digestsByHeight = new TreeMap<>();
     private final StateHasher hasher = new StateHasher();
-    private volatile View view;
+    private volatile FeedView view;
     private Snapshot snapshot = new Snapshot(-1, new byte[0]);
 
     DirectoryFeed(Directory initial, HistoryFile history) {
         this.history = history;
-        view = new View(0, new LogState(initial, RegisterTable.EMPTY), RecentDeltas.createEmpty(initial.getHead()));
+        view = new FeedView(
+                0,
+                new LogState(initial, RegisterTable.EMPTY),
+                RecentDeltas.createEmpty(initial.getHead()),
+                hasher.computeDigest(initial));
+    }
+
+    FeedView getView() {
+        return view;
     }
 
     LogState getState() {
@@ -66,27 +68,29 @@ final class DirectoryFeed {
 
     /** {@code blocks}, which may be none, lead from the current directory to that of {@code next}. */
     synchronized void publishEntries(long appliedIndex, LogState next, List<Block> blocks) {
-        if (!blocks.isEmpty()) {
-            recordDigest(next.directory());
-        }
-        publishView(new View(appliedIndex, next, view.deltas().withBlocks(blocks)));
+        byte[] digest = blocks.isEmpty() ? view.directoryDigest() : recordDigest(next.directory());
+        publishView(new FeedView(appliedIndex, next, view.deltas().withBlocks(blocks), digest));
     }
 
     synchronized void publishSnapshot(long appliedIndex, LogState next) {
         digestsByHeight.clear();
-        recordDigest(next.directory());
-        publishView(new View(
-                appliedIndex, next, RecentDeltas.createEmpty(next.directory().getHead())));
+        publishView(new FeedView(
+                appliedIndex,
+                next,
+                RecentDeltas.createEmpty(next.directory().getHead()),
+                recordDigest(next.directory())));
     }
 
-    private void recordDigest(Directory directory) {
-        digestsByHeight.put(directory.getHeight(), hasher.computeDigest(directory));
+    private byte[] recordDigest(Directory directory) {
+        byte[] digest = hasher.computeDigest(directory);
+        digestsByHeight.put(directory.getHeight(), digest);
         if (digestsByHeight.size() > MAX_DIGEST_COUNT) {
             digestsByHeight.pollFirstEntry();
         }
+        return digest;
     }
 
-    private void publishView(View next) {
+    private void publishView(FeedView next) {
         view = next;
         while (!waitersByIndex.isEmpty() && waitersByIndex.firstKey() <= next.appliedIndex()) {
             waitersByIndex.pollFirstEntry().getValue().complete(null);
@@ -107,8 +111,8 @@ final class DirectoryFeed {
 
     /** May encode a snapshot or read the history, so it must not run on an event loop. */
     Read readChanges(long knownHeight) throws IOException {
-        View current = view;
-        DirectoryUpdate deltas = current.findUpdate(knownHeight, SNAPSHOT_BYTES_PER_ASN);
+        FeedView current = view;
+        DirectoryUpdate deltas = current.findUpdate(knownHeight, 1);
         if (deltas != null) {
             return new Read(current.state(), deltas);
         }
@@ -119,7 +123,7 @@ final class DirectoryFeed {
         synchronized (snapshotLock) {
             current = view;
             Directory directory = current.state().directory();
-            DirectoryUpdate tail = current.findUpdate(snapshot.height(), SNAPSHOT_BYTES_PER_ASN / 4);
+            DirectoryUpdate tail = current.findUpdate(snapshot.height(), 4);
             if (tail == null || snapshot.height() < knownHeight) {
                 snapshot = new Snapshot(directory.getHeight(), Binary.encode(directory::writeTo));
                 tail = null;

@@ -65,6 +65,7 @@ public final class LogReplica implements AutoCloseable {
 
     final Consensus consensus;
     final ClientService clients;
+    final RelayedReadService relayedReads;
     final GroupCommitter committer;
     final WriteService writes;
     final CiphertextStore ciphertexts;
@@ -123,6 +124,7 @@ public final class LogReplica implements AutoCloseable {
         consensus =
                 new Consensus(record, data.raftFile(), stateMachine, peers, historyFetcher, ciphertextFetcher, stopped);
         clients = new ClientService(consensus, feed, ciphertexts, reader, ciphertextReader, environment.clock());
+        relayedReads = new RelayedReadService(identity, clients, feed, history, this::getVoters, reader);
         committer = new GroupCommitter(consensus, feed, internals.relayBytesPerSecond());
         writes = new WriteService(clients, consensus, committer, feed, verifier);
         recovery = new Recovery(
@@ -374,6 +376,7 @@ public final class LogReplica implements AutoCloseable {
         }
         clientTransport.close();
         replicaTransport.close();
+        relayedReads.close();
         committer.close();
         consensus.close();
         ciphertextReader.shutdown();

@@ -88,6 +88,9 @@ final class ReplicaSession implements RpcServer.Session<Method> {
                 }
                 yield replica.requestResume().thenApply(ignored -> Unpooled.EMPTY_BUFFER);
             }
+            case READ_HEADS -> replica.relayedReads.answerBatch(opened, payload);
+            case FETCH_KEY -> replica.relayedReads.sealKey(opened, payload);
+            case LIST_RELAYS -> replica.relayedReads.listRelays(opened);
             case READ_DIGEST -> clients.serveDigest(opened, payload);
             case STATUS ->
                 clients.serveRead(opened, () -> readStatus(opened.account() == ClientLimits.OPERATOR_ACCOUNT));

@@ -30,6 +30,11 @@ public final class Messages {
         return UnsafeByteOperations.unsafeWrap(bytes);
     }
 
+    /** Does not copy a buffer that has an array, whose bytes must not change afterwards. */
+    public static ByteString wrapBuffer(ByteBuf bytes) {
+        return UnsafeByteOperations.unsafeWrap(bytes.nioBuffer());
+    }
+
     static <E extends Enum<E>> E getConstant(Class<E> type, int ordinal) {
         E[] constants = type.getEnumConstants();
         if (ordinal < 0 || ordinal >= constants.length) {

@@ -30,5 +30,11 @@ public enum Method {
     /** For replicas. A list of hashes; the response has the first of their ciphertexts. */
     READ_CIPHERTEXTS,
     /** For the federation operator. Makes a recovering replica continue with a bare majority; the response is empty. */
-    RESUME
+    RESUME,
+    /** For shared relays. A {@code HeadBatch}; the response is a {@code HeadBatchReply}. */
+    READ_HEADS,
+    /** For shared relays. A host's public key; the response is a {@code SealedKey}. */
+    FETCH_KEY,
+    /** For clients. The response is a {@code HostRelays}. */
+    LIST_RELAYS
 }

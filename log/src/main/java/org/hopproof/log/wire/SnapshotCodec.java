@@ -1,6 +1,5 @@
 package org.hopproof.log.wire;
 
-import org.hopproof.log.migration.OldSnapshots;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
@@ -8,6 +7,7 @@ import java.util.List;
 import java.util.concurrent.ForkJoinTask;
 import java.util.stream.IntStream;
 import org.hopproof.log.directory.Directory;
+import org.hopproof.log.migration.OldSnapshots;
 import org.hopproof.log.proto.LogProto;
 import org.hopproof.log.register.LogState;
 import org.hopproof.log.register.Register;

@@ -11,13 +11,20 @@ import org.jspecify.annotations.Nullable;
  *
  * @param registerDigest the XOR of the hashes that the client knows, or null if it asks about none by a digest
  * @param queries the registers to read, after the digest was not confirmed
+ * @param isPeriodic whether the client would have sent it at this time without any write
  */
-public record SyncRequest(long knownHeight, @Nullable CiphertextHash registerDigest, List<RegisterQuery> queries) {
+public record SyncRequest(
+        long knownHeight, @Nullable CiphertextHash registerDigest, List<RegisterQuery> queries, boolean isPeriodic) {
+    public SyncRequest(long knownHeight, @Nullable CiphertextHash registerDigest, List<RegisterQuery> queries) {
+        this(knownHeight, registerDigest, queries, false);
+    }
+
     public byte[] toBytes() {
         return LogProto.SyncRequest.newBuilder()
                 .setKnownHeight(knownHeight)
                 .setRegisterDigest(RegisterCodec.encodeHash(registerDigest))
                 .addAllQueries(queries.stream().map(RegisterCodec::encodeQuery).toList())
+                .setIsPeriodic(isPeriodic)
                 .build()
                 .toByteArray();
     }
@@ -29,6 +36,7 @@ public record SyncRequest(long knownHeight, @Nullable CiphertextHash registerDig
                 RegisterCodec.decodeOptionalHash(message.getRegisterDigest()),
                 message.getQueriesList().stream()
                         .map(RegisterCodec::decodeQuery)
-                        .toList());
+                        .toList(),
+                message.getIsPeriodic());
     }
 }

@@ -40,7 +40,7 @@ class ReplicaMetricsTest {
                 group.start(index);
             }
             group.listAsns(1, 2);
-            group.readFrom(0);
+            group.connectOperator(0).poll(group.readFrom(0)).join();
             assertThat(readMetrics(addresses.get(0)))
                     .contains("hopproof_replica_height 2.0", "hopproof_replica_voters 3.0")
                     .contains(AlertRulesTest.findInRules("federation-alerts.yml", "(hopproof_replica_\\w+)"))

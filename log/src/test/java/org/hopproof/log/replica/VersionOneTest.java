@@ -1,6 +1,5 @@
 package org.hopproof.log.replica;
 
-import org.hopproof.log.wire.SnapshotCodec;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.microraft.model.log.LogEntry;
@@ -13,6 +12,7 @@ import org.hopproof.log.directory.Directory;
 import org.hopproof.log.storage.HistoryFile;
 import org.hopproof.log.storage.RaftFile;
 import org.hopproof.log.storage.RaftImage;
+import org.hopproof.log.wire.SnapshotCodec;
 import org.hopproof.net.Address;
 import org.hopproof.net.Binary;
 import org.junit.jupiter.api.Test;

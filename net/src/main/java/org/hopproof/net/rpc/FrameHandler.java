@@ -7,7 +7,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.ByteToMessageDecoder;
-import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.stream.ChunkedStream;
 import io.netty.handler.stream.ChunkedWriteHandler;
 import java.util.List;
@@ -32,8 +32,8 @@ abstract class FrameHandler extends ByteToMessageDecoder {
         this.channel = channel;
     }
 
-    final void install(SslContext tls) {
-        channel.pipeline().addLast(tls.newHandler(channel.alloc()), new ChunkedWriteHandler(), this);
+    final void install(SslHandler tls) {
+        channel.pipeline().addLast(tls, new ChunkedWriteHandler(), this);
     }
 
     abstract int getMaxPayloadLength();

@@ -9,6 +9,8 @@ import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.EventLoop;
 import io.netty.handler.ssl.SslContext;
+import io.netty.handler.timeout.IdleStateEvent;
+import io.netty.handler.timeout.IdleStateHandler;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -58,6 +60,9 @@ public final class RpcClient implements AutoCloseable {
     private long timeoutMillis = MIN_TIMEOUT_MILLIS;
     private boolean isCheckScheduled;
     private boolean isClosed;
+    private long idleTimeoutMillis;
+    private @Nullable String serverName;
+    private int maxResponseLength = FrameHandler.MAX_PAYLOAD_LENGTH;
 
     /** A client that the server knows by its key, such as another replica, passes null for {@code hello}. */
     public RpcClient(Transport transport, Identity identity, HostRecord replica, @Nullable Hello hello) {
@@ -72,15 +77,38 @@ public final class RpcClient implements AutoCloseable {
         return replica;
     }
 
+    /** Closes the connection after {@code millis} without a call; the next call opens another. Set it before the first call. */
+    public RpcClient setIdleTimeout(long millis) {
+        idleTimeoutMillis = millis;
+        return this;
+    }
+
+    /** Sends {@code tlsServerName}, limits the responses, and does not call the server a replica. Set it before the first call. */
+    public RpcClient setUntrustedServer(String tlsServerName, int maxLength) {
+        serverName = tlsServerName;
+        maxResponseLength = maxLength;
+        return this;
+    }
+
+    public CompletableFuture<byte[]> call(Enum<?> method, byte[] payload) {
+        Call call = new Call(method, payload, new CompletableFuture<>());
+        queueCall(call);
+        return call.response();
+    }
+
     public <T> CompletableFuture<T> call(Enum<?> method, byte[] payload, Function<ByteBuf, T> reader) {
         Call call = new Call(method, payload, new CompletableFuture<>());
         CompletableFuture<T> result = call.response().thenApply(bytes -> Binary.decode(bytes, reader));
+        queueCall(call);
+        return result;
+    }
+
+    private void queueCall(Call call) {
         try {
             eventLoop.execute(() -> startCall(call));
         } catch (RejectedExecutionException e) {
             call.response().completeExceptionally(RpcException.createUnavailable("the client is closed"));
         }
-        return result;
     }
 
     private void startCall(Call call) {
@@ -104,14 +132,20 @@ public final class RpcClient implements AutoCloseable {
     }
 
     private void openConnection() {
-        ChannelFuture connecting =
-                transport.connect(eventLoop, replica.address(), opened -> new Connection(opened).install(tls));
+        ChannelFuture connecting = transport.connect(eventLoop, replica.address(), this::initializeChannel);
         channel = connecting.channel();
         connecting.addListener(ignored -> {
             if (!connecting.isSuccess()) {
                 failConnection(connecting.channel(), RpcException.from(connecting.cause()));
             }
         });
+    }
+
+    private void initializeChannel(Channel opened) {
+        if (idleTimeoutMillis > 0) {
+            opened.pipeline().addLast(new IdleStateHandler(0, 0, idleTimeoutMillis, TimeUnit.MILLISECONDS));
+        }
+        new Connection(opened).install(tls.newHandler(opened.alloc(), serverName, -1));
     }
 
     private void scheduleCheck() {
@@ -146,7 +180,9 @@ public final class RpcClient implements AutoCloseable {
     }
 
     private RpcException nameReplica(RpcException failure) {
-        return new RpcException(failure.getCode(), "replica " + replica.address() + ": " + failure.getMessage());
+        return serverName != null
+                ? failure
+                : new RpcException(failure.getCode(), "replica " + replica.address() + ": " + failure.getMessage());
     }
 
     @Override
@@ -180,6 +216,14 @@ public final class RpcClient implements AutoCloseable {
             }
         }
 
+        @Override
+        public void userEventTriggered(ChannelHandlerContext context, Object event) throws Exception {
+            if (event instanceof IdleStateEvent && calls.isEmpty()) {
+                failConnection(channel, RpcException.createUnavailable("the connection was idle"));
+            }
+            super.userEventTriggered(context, event);
+        }
+
         private void startSession() {
             if (channel.equals(RpcClient.this.channel)) {
                 session = this;
@@ -193,7 +237,7 @@ public final class RpcClient implements AutoCloseable {
 
         @Override
         int getMaxPayloadLength() {
-            return MAX_PAYLOAD_LENGTH;
+            return maxResponseLength;
         }
 
         @Override

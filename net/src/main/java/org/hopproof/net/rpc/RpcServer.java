@@ -19,6 +19,7 @@ import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import org.hopproof.net.Address;
@@ -33,7 +34,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * A replica's side of the connections. TLS accepts any client key, because a host that is not yet bound is not in the
+ * A replica's or relay's side of the connections. TLS accepts any client key, because a host that is not yet bound is not in the
  * directory; until its session is authorized, a connection may send only small frames and is closed after a timeout.
  * A client's idle connection is closed too, since a half-open one would count against that client's limit for hours.
  *
@@ -113,6 +114,21 @@ public final class RpcServer<M extends Enum<M>> extends FrameHandler {
             Function<Fingerprint, Session<M>> sessions,
             Duration clientIdleTimeout)
             throws IOException {
+        return transport.listen(address, createAcceptor(replicaLoop, identity, methods, sessions, clientIdleTimeout));
+    }
+
+    /** Returns the initializer of connections that another listener has accepted. Its sessions are those of clients. */
+    public static <M extends Enum<M>> Consumer<Channel> createAcceptor(
+            EventLoop eventLoop, Identity identity, Class<M> methods, Function<Fingerprint, Session<M>> sessions) {
+        return createAcceptor(eventLoop, identity, methods, sessions, CLIENT_IDLE_TIMEOUT);
+    }
+
+    private static <M extends Enum<M>> Consumer<Channel> createAcceptor(
+            EventLoop replicaLoop,
+            Identity identity,
+            Class<M> methods,
+            Function<Fingerprint, Session<M>> sessions,
+            Duration clientIdleTimeout) {
         SslContext tls = PinnedTls.createServerContext(identity, fingerprint -> true);
         Listener<M> listener = new Listener<>(
                 methods,
@@ -122,7 +138,7 @@ public final class RpcServer<M extends Enum<M>> extends FrameHandler {
                 new TransferQueue(),
                 new RateLimiter(System::nanoTime, 1, 1),
                 clientIdleTimeout);
-        return transport.listen(address, channel -> new RpcServer<>(channel, listener).acceptConnection(tls));
+        return channel -> new RpcServer<>(channel, listener).acceptConnection(tls);
     }
 
     private void acceptConnection(SslContext tls) {
@@ -131,7 +147,7 @@ public final class RpcServer<M extends Enum<M>> extends FrameHandler {
             channel.close();
             return;
         }
-        install(tls);
+        install(tls.newHandler(channel.alloc()));
         var timeout = channel.eventLoop()
                 .schedule(this::closeIfUnauthorized, AUTHORIZATION_TIMEOUT_SECONDS, TimeUnit.SECONDS);
         channel.closeFuture().addListener(ignored -> timeout.cancel(false));

@@ -1,5 +1,6 @@
-package org.hopproof.log.replica;
+package org.hopproof.log.head;
 
+import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.util.List;
 import org.hopproof.log.directory.Block;
@@ -12,11 +13,11 @@ import org.jspecify.annotations.Nullable;
  * The encoded deltas of the latest blocks, in one array, so that those after any height are one slice of it.
  *
  * <p>An instance is immutable and thread-safe. Its successor shares the arrays and writes only beyond this instance's
- * part of them, so {@link #withBlocks} may be called only on the newest instance.
+ * part of them, so blocks may be added only to the newest instance.
  */
-final class RecentDeltas {
+public final class RecentDeltas {
     private static final int MAX_BYTE_COUNT = 16 << 20;
-    private static final int MAX_BLOCK_COUNT = 16_384;
+    private static final int MAX_BLOCK_COUNT = 1 << 17;
 
     /** A head of the chain, and the offset in {@link #bytes} of the delta that follows it. */
     private record Position(ChainHead head, int offset) {}
@@ -31,17 +32,56 @@ final class RecentDeltas {
         this.blockCount = blockCount;
     }
 
-    static RecentDeltas createEmpty(ChainHead head) {
+    public static RecentDeltas createEmpty(ChainHead head) {
         return new RecentDeltas(new byte[0], new Position[] {new Position(head, 0)}, 0);
     }
 
-    RecentDeltas withBlocks(List<Block> blocks) {
+    public RecentDeltas withBlocks(List<Block> blocks) {
         RecentDeltas result = this;
         for (Block block : blocks) {
-            byte[] delta = Binary.encode(block.toDelta()::writeTo);
-            result = result.reserveCapacity(delta.length).withDelta(delta, block.head());
+            result = result.withBlock(block.toDelta(), block.head());
         }
         return result;
+    }
+
+    /** {@code head} is the one after {@code delta}. */
+    public RecentDeltas withBlock(Block.Delta delta, ChainHead head) {
+        byte[] encoded = Binary.encode(delta::writeTo);
+        return reserveCapacity(encoded.length).withDelta(encoded, head);
+    }
+
+    /** Returns the height that the oldest delta follows. */
+    public long getFirstHeight() {
+        return positions[0].head().height();
+    }
+
+    public ChainHead getHead() {
+        return positions[blockCount].head();
+    }
+
+    public boolean containsHead(ChainHead head) {
+        long index = head.height() - getFirstHeight();
+        return index >= 0
+                && index <= blockCount
+                && positions[(int) index].head().equals(head);
+    }
+
+    /**
+     * Returns the deltas after {@code startHeight}, up to {@code endHeight} or the first that reaches {@code pageLength}
+     * bytes. Returns null if {@code startHeight} is not among the heights here.
+     */
+    public @Nullable ByteBuf findPage(long startHeight, long endHeight, int pageLength) {
+        if (startHeight < getFirstHeight() || startHeight > getHead().height()) {
+            return null;
+        }
+        int end = (int) (startHeight - getFirstHeight());
+        int startOffset = positions[end].offset();
+        while (end < blockCount
+                && getFirstHeight() + end < endHeight
+                && positions[end].offset() - startOffset < pageLength) {
+            end++;
+        }
+        return Unpooled.wrappedBuffer(bytes, startOffset, positions[end].offset() - startOffset);
     }
 
     private int getEndOffset() {
@@ -76,9 +116,8 @@ final class RecentDeltas {
     }
 
     /** Returns the deltas after {@code height}, or null if they are gone or exceed {@code maxLength} bytes. */
-    @Nullable
-    DirectoryUpdate findUpdate(long height, long maxLength) {
-        long firstHeight = positions[0].head().height();
+    public @Nullable DirectoryUpdate findUpdate(long height, long maxLength) {
+        long firstHeight = getFirstHeight();
         if (height < firstHeight) {
             return null;
         }

@@ -1,4 +1,4 @@
-package org.hopproof.log.replica;
+package org.hopproof.log.head;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -28,7 +28,7 @@ class RecentDeltasTest {
 
     /** The first exceeds the limit on blocks, and the second that on bytes. */
     @ParameterizedTest
-    @CsvSource({"70000, 1", "700, 100000"})
+    @CsvSource({"500000, 1", "700, 100000"})
     void eachInstanceKeepsItsDeltasWhileSuccessorsDropTheOldest(int blockCount, int length) {
         RecentDeltas deltas = RecentDeltas.createEmpty(createHead(0));
         Map<Integer, RecentDeltas> earlier = new HashMap<>();

@@ -1,0 +1,48 @@
+package org.hopproof.log.head;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.CompositeByteBuf;
+import io.netty.buffer.Unpooled;
+import java.util.List;
+import org.hopproof.log.directory.Block;
+import org.hopproof.log.directory.ChainHead;
+import org.hopproof.log.directory.Directory;
+import org.hopproof.log.directory.DirectoryEditor;
+import org.hopproof.log.directory.StateHasher;
+import org.hopproof.net.Binary;
+
+/** Decodes directories from a relay's bytes. A benchmark overrides it, so that the hosts in one process share the results. */
+public class DirectoryBuilder {
+    /** Collects one snapshot. */
+    public interface SnapshotDecoder {
+        void addChunk(ByteBuf chunk);
+
+        Directory decodeSnapshot();
+    }
+
+    /** The caller has checked that {@code deltas} lead from {@code base} to {@code head}. */
+    public Directory applyBlocks(Directory base, List<Block.Delta> deltas, ChainHead head) {
+        DirectoryEditor editor = new DirectoryEditor(base);
+        deltas.forEach(editor::applyBlock);
+        return editor.build();
+    }
+
+    public SnapshotDecoder createDecoder(Directory known) {
+        CompositeByteBuf chunks = Unpooled.compositeBuffer(Integer.MAX_VALUE);
+        return new SnapshotDecoder() {
+            @Override
+            public void addChunk(ByteBuf chunk) {
+                chunks.addComponent(true, chunk);
+            }
+
+            @Override
+            public Directory decodeSnapshot() {
+                return Binary.decode(chunks, known::readSuccessor);
+            }
+        };
+    }
+
+    public byte[] computeDigest(Directory directory) {
+        return new StateHasher().computeDigest(directory);
+    }
+}

@@ -1,0 +1,121 @@
+package org.hopproof.log.head;
+
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.util.Objects;
+import javax.crypto.SecretKey;
+import org.hopproof.core.BadInputException;
+import org.hopproof.core.crypto.Sha256;
+import org.hopproof.log.directory.ChainHead;
+import org.hopproof.log.directory.Directory;
+import org.hopproof.log.proto.HeadProto;
+import org.hopproof.log.register.CiphertextHash;
+import org.hopproof.log.wire.DirectoryUpdate;
+import org.hopproof.log.wire.Messages;
+import org.hopproof.net.Fingerprint;
+import org.jspecify.annotations.Nullable;
+
+/** A replica's replies to one batch of head reads, all from one view that the caller took after a read barrier. Not thread-safe. */
+public final class HeadResponder {
+    /** The stored chain, for a height below the recent deltas. */
+    @FunctionalInterface
+    public interface History {
+        @Nullable
+        ChainHead findHead(long height) throws IOException;
+    }
+
+    /** The {@code delta_length} that tells a host to start from a snapshot. */
+    static final int NEEDS_SNAPSHOT = -1;
+
+    private static final HeadProto.Head NO_HEAD = Heads.encodeHead(new ChainHead(0, new byte[Sha256.LENGTH]));
+
+    /** It has the length of any other reply. */
+    private static final HeadProto.HeadReply DENIAL = HeadProto.HeadReply.newBuilder()
+            .setIsDenied(true)
+            .setAncestor(NO_HEAD)
+            .setHead(NO_HEAD)
+            .setDirectoryDigest(NO_HEAD.getHash())
+            .setIsConfirmed(false)
+            .setDeltaLength(0)
+            .setRowCount(0)
+            .setAreVotersPublished(false)
+            .build();
+
+    private final HeadCipher cipher = new HeadCipher();
+    private final ReadKeys keys;
+    private final FeedView view;
+    private final History history;
+    private final HeadProto.HeadReply commonReply;
+
+    public HeadResponder(ReadKeys keys, FeedView view, History history, boolean areVotersPublished) {
+        this.keys = keys;
+        this.view = view;
+        this.history = history;
+        Directory directory = view.state().directory();
+        commonReply = HeadProto.HeadReply.newBuilder()
+                .setIsDenied(false)
+                .setHead(Heads.encodeHead(directory.getHead()))
+                .setDirectoryDigest(Messages.wrapBytes(view.directoryDigest()))
+                .setRowCount(directory.getSize() + directory.getHostCount() + directory.getRelayCount())
+                .setAreVotersPublished(areVotersPublished)
+                .build();
+    }
+
+    /** The reply has the deltas after the relay's head, or all recent ones if that is not among them. */
+    public HeadProto.HeadBatchReply answerBatch(HeadProto.HeadBatch batch) throws IOException {
+        RecentDeltas deltas = view.deltas();
+        ChainHead known = Heads.decodeHead(batch.getKnown());
+        DirectoryUpdate update = Objects.requireNonNull(deltas.findUpdate(
+                deltas.containsHead(known) ? known.height() : deltas.getFirstHeight(), Long.MAX_VALUE));
+        HeadProto.HeadBatchReply.Builder reply = HeadProto.HeadBatchReply.newBuilder()
+                .setStart(Heads.encodeHead(update.ancestor()))
+                .setDeltas(Messages.wrapBuffer(update.deltas()));
+        for (HeadProto.HeadBatch.Read read : batch.getReadsList()) {
+            reply.addSealedReplies(answerRead(
+                    read.getHost().toByteArray(), read.getSealedRequest().toByteArray()));
+        }
+        return reply.build();
+    }
+
+    /** One host's invalid request must not fail the batch. */
+    private ByteString answerRead(byte[] host, byte[] sealedRequest) throws IOException {
+        SecretKey key = keys.deriveKey(host);
+        byte[] request = cipher.openRequest(key, sealedRequest);
+        try {
+            HeadProto.HeadReply reply = request == null
+                    ? null
+                    : createReply(
+                            Fingerprint.fromBytes(host),
+                            Messages.parseMessage(HeadProto.HeadRequest.parser(), request));
+            return reply == null
+                    ? ByteString.EMPTY
+                    : Messages.wrapBytes(cipher.sealReply(key, sealedRequest, reply.toByteArray()));
+        } catch (BadInputException e) {
+            return ByteString.EMPTY;
+        }
+    }
+
+    /** Returns null if the history does not reach the host's height. */
+    private HeadProto.@Nullable HeadReply createReply(Fingerprint host, HeadProto.HeadRequest request)
+            throws IOException {
+        Directory directory = view.state().directory();
+        int hostIndex = directory.findHostIndex(host);
+        if (hostIndex < 0 || directory.getHostedCount(hostIndex) == 0) {
+            return DENIAL;
+        }
+        DirectoryUpdate update = view.findUpdate(request.getKnownHeight(), 1);
+        ChainHead ancestor = update == null ? history.findHead(request.getKnownHeight()) : update.ancestor();
+        if (ancestor == null) {
+            return null;
+        }
+        boolean isDigestEqual = CiphertextHash.fromBytes(
+                        request.getRegisterDigest().toByteArray())
+                .equals(view.state().registers().getDigest(host));
+        return commonReply.toBuilder()
+                .setAncestor(Heads.encodeHead(ancestor))
+                .setIsConfirmed(isDigestEqual || !request.getAsksAboutRegisters())
+                .setDeltaLength(
+                        update == null ? NEEDS_SNAPSHOT : update.deltas().readableBytes())
+                .build();
+    }
+}

@@ -1,0 +1,263 @@
+package org.hopproof.log.head;
+
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.random.RandomGenerator;
+import javax.crypto.SecretKey;
+import org.hopproof.log.client.ForkException;
+import org.hopproof.log.client.LogMirror;
+import org.hopproof.log.directory.Directory;
+import org.hopproof.log.wire.SyncRequest;
+import org.hopproof.net.Clock;
+import org.hopproof.net.Fingerprint;
+import org.hopproof.net.HostRecord;
+import org.hopproof.net.Identity;
+import org.hopproof.net.rpc.RpcException;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/*
+ * A sync runs in rounds, until one succeeds or TIMEOUT_MILLIS have passed. A round tries, in this order:
+ *
+ *   1. the host's shared relays that have not failed lately, each with a RelayAttempt;
+ *   2. the replicas directly, if that is due;
+ *   3. the other relays.
+ *
+ * Direct reads are due at once if a relay is at fault. If all relays report that the replicas are unavailable, every host
+ * probably hears the same, and their handshakes would delay the log's return. The first direct read then waits for a random
+ * part of a window that grows with the federation. A host without a directory always waits, since it would fetch a whole snapshot
+ * from a replica, and in a general start all relays are slow. Each failed direct read doubles the wait for the next, up to that window.
+ */
+/** A host's syncs through its relays. It has no thread or socket; all calls and all of its futures use the one thread of its {@link Ports}. */
+public final class RelayedReader {
+    /** What the reader needs of its process. */
+    public interface Ports {
+        /** The future may never complete. */
+        CompletableFuture<byte[]> callRelay(HostRecord relay, RelayMethod method, byte[] payload);
+
+        /** Drops the calls that are pending at {@code relay}. */
+        void disconnectRelay(HostRecord relay);
+
+        /** Asks a replica directly for the result of {@link HostRelays#find}. */
+        CompletableFuture<HostRelays> fetchRelays();
+
+        /** Without {@code isRetried}, it asks each replica at most once. */
+        CompletableFuture<SyncResult> syncDirectly(Directory known, SyncRequest request, boolean isRetried);
+
+        List<HostRecord> getReplicas();
+
+        /** Follows each successful read through a relay. */
+        void recordDirectory(Directory directory, boolean areVotersPublished);
+
+        /** Returns an action that cancels the task. */
+        Runnable scheduleTask(long delayMillis, Runnable task);
+    }
+
+    private static final Logger LOGGER = LoggerFactory.getLogger(RelayedReader.class);
+    private static final long TIMEOUT_MILLIS = 6000;
+    private static final long MAX_RELAY_BACKOFF_MILLIS = 30_000;
+
+    /** All hosts together then open about 500 connections a second to each replica, which take one of its cores. */
+    private static final long DIRECT_WINDOW_MILLIS_PER_HOST = 2;
+
+    /** 1,000 hosts take about a minute to fetch a snapshot of 100,000 networks from one relay. */
+    private static final long MIN_SNAPSHOT_TIMEOUT_MILLIS = 120_000;
+
+    private static final long NO_OUTAGE = Long.MIN_VALUE;
+
+    final Ports ports;
+    final DirectoryBuilder builder;
+    final RandomGenerator random;
+    final Map<Fingerprint, SecretKey> keysByReplica = new HashMap<>();
+
+    /** The height of the last head from a relay. Blocks are requested from it, so that a relay cannot see a direct sync. */
+    long relayedHeight;
+
+    /** It doubles when it expires, so a relay can hold up a download only for a limited time, and a slow link still gets through. */
+    long snapshotTimeoutMillis = MIN_SNAPSHOT_TIMEOUT_MILLIS;
+
+    private final Identity identity;
+    private final Fingerprint self;
+    private final Clock clock;
+    private final Map<HostRecord, Backoff> relayBackoffs = new HashMap<>();
+    private final Backoff directBackoff = new Backoff();
+
+    /** The relay of the last successful read. It is tried first, so a relay that fails slowly delays only one sync. */
+    private @Nullable HostRecord lastRelay;
+
+    /** When a direct read is due in the present outage. */
+    private long outageDueMillis = NO_OUTAGE;
+
+    public RelayedReader(
+            Identity identity, Ports ports, DirectoryBuilder builder, Clock clock, RandomGenerator random) {
+        this.ports = ports;
+        this.builder = builder;
+        this.clock = clock;
+        this.random = random;
+        self = identity.getFingerprint();
+        this.identity = identity;
+    }
+
+    /** Reads the log linearizably. {@code request} must have no queries. A host without a shared relay reads directly. */
+    public CompletableFuture<SyncResult> sync(Directory known, SyncRequest request) {
+        return (known.getHeight() == 0
+                        ? ports.fetchRelays()
+                        : CompletableFuture.completedFuture(HostRelays.find(known, self)))
+                .thenCompose(found -> found.relays().isEmpty()
+                        ? ports.syncDirectly(known, request, true)
+                        : new Sync(known, request, found).start());
+    }
+
+    ReadKeys createOwnKeys() {
+        return new ReadKeys(identity);
+    }
+
+    long getNowMillis() {
+        return TimeUnit.NANOSECONDS.toMillis(clock.getMonotonicNanos());
+    }
+
+    private Backoff getBackoff(HostRecord relay) {
+        return relayBackoffs.computeIfAbsent(relay, unused -> new Backoff());
+    }
+
+    private final class Sync {
+        private final CompletableFuture<SyncResult> result = new CompletableFuture<>();
+        private final long startMillis = getNowMillis();
+        private final Directory known;
+        private final SyncRequest request;
+        private final List<HostRecord> relays;
+        private final int hostCount;
+        private final Deque<Runnable> steps = new ArrayDeque<>();
+        private int outageReportCount;
+        private String lastFailure = "";
+
+        Sync(Directory known, SyncRequest request, HostRelays found) {
+            hostCount = found.hostCount();
+            this.known = known;
+            this.request = request;
+            relays = new ArrayList<>(found.relays());
+            relays.sort(Comparator.comparing(relay -> !relay.equals(lastRelay)));
+        }
+
+        CompletableFuture<SyncResult> start() {
+            relayBackoffs.keySet().retainAll(relays);
+            startRound();
+            return result;
+        }
+
+        private void startRound() {
+            long nowMillis = getNowMillis();
+            outageReportCount = 0;
+            relays.stream()
+                    .filter(relay -> getBackoff(relay).isDue(nowMillis))
+                    .forEach(relay -> steps.add(() -> tryRelay(relay)));
+            steps.add(this::tryDirectlyIfDue);
+            relays.stream()
+                    .filter(relay -> !getBackoff(relay).isDue(nowMillis))
+                    .forEach(relay -> steps.add(() -> tryRelay(relay)));
+            runNextStep();
+        }
+
+        private void runNextStep() {
+            if (!steps.isEmpty()) {
+                steps.remove().run();
+            } else if (getNowMillis() - startMillis >= TIMEOUT_MILLIS) {
+                result.completeExceptionally(new IOException("the log is unavailable; " + lastFailure));
+            } else {
+                ports.scheduleTask(LogMirror.getIntervalMillis(hostCount) / 2, this::startRound);
+            }
+        }
+
+        private void tryRelay(HostRecord relay) {
+            new RelayAttempt(RelayedReader.this, relay, known, request, outcome -> handleOutcome(relay, outcome))
+                    .start();
+        }
+
+        private void handleOutcome(HostRecord relay, RelayAttempt.Outcome outcome) {
+            if (outcome instanceof RelayAttempt.Success success) {
+                getBackoff(relay).recordSuccess();
+                lastRelay = relay;
+                outageDueMillis = NO_OUTAGE;
+                completeSync(success.result());
+            } else if (outcome instanceof RelayAttempt.Fork fork) {
+                result.completeExceptionally(new ForkException(known.getHead(), fork.ancestor()));
+            } else if (outcome instanceof RelayAttempt.Denial) {
+                // A member's grant may still admit this host.
+                tryDirectly();
+            } else if (outcome instanceof RelayAttempt.Failure failure) {
+                lastFailure = "relay " + relay.address() + ": " + failure.message();
+                if (failure.isOutage()) {
+                    outageReportCount++;
+                } else {
+                    blameRelay(relay);
+                }
+                runNextStep();
+            }
+        }
+
+        private void blameRelay(HostRecord relay) {
+            if (!getBackoff(relay).hasFailed()) {
+                LOGGER.warn("a read of the log failed at {}", lastFailure);
+            }
+            getBackoff(relay).recordFailure(getNowMillis(), MAX_RELAY_BACKOFF_MILLIS, random);
+            ports.disconnectRelay(relay);
+        }
+
+        private void completeSync(SyncResult synced) {
+            directBackoff.recordSuccess();
+            result.complete(synced);
+        }
+
+        private long getDirectWindowMillis() {
+            return 1 + DIRECT_WINDOW_MILLIS_PER_HOST * hostCount;
+        }
+
+        private void tryDirectlyIfDue() {
+            long nowMillis = getNowMillis();
+            boolean isCold = known.getHeight() == 0;
+            boolean isOutage = isCold || outageReportCount == relays.size();
+            if (isOutage && outageDueMillis == NO_OUTAGE) {
+                long windowMillis = getDirectWindowMillis();
+                long delayMillis = random.nextLong(windowMillis);
+                outageDueMillis = nowMillis + (isCold ? (windowMillis + delayMillis) / 4 : delayMillis);
+            }
+            if (directBackoff.isDue(nowMillis) && (!isOutage || nowMillis >= outageDueMillis)) {
+                tryDirectly();
+            } else {
+                runNextStep();
+            }
+        }
+
+        private void tryDirectly() {
+            ports.syncDirectly(known, request, false).whenComplete(this::handleDirectResult);
+        }
+
+        private void handleDirectResult(@Nullable SyncResult synced, @Nullable Throwable failure) {
+            if (failure == null) {
+                completeSync(Objects.requireNonNull(synced));
+                return;
+            }
+            RpcException classified = RpcException.from(failure);
+            if (ForkException.isCauseOf(failure)
+                    || classified.getCode() == RpcException.Code.DENIED
+                    || classified.getCode() == RpcException.Code.MALFORMED) {
+                result.completeExceptionally(failure);
+                return;
+            }
+            long nowMillis = getNowMillis();
+            directBackoff.recordFailure(nowMillis, getDirectWindowMillis(), random);
+            outageDueMillis = NO_OUTAGE;
+            runNextStep();
+        }
+    }
+}

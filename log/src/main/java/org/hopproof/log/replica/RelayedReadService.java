@@ -1,0 +1,110 @@
+package org.hopproof.log.replica;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.io.IOException;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.function.Supplier;
+import org.hopproof.log.directory.Directory;
+import org.hopproof.log.directory.RelayRecord;
+import org.hopproof.log.head.FeedView;
+import org.hopproof.log.head.HeadResponder;
+import org.hopproof.log.head.HostRelays;
+import org.hopproof.log.head.ReadKeys;
+import org.hopproof.log.proto.HeadProto;
+import org.hopproof.log.storage.HistoryFile;
+import org.hopproof.log.wire.Messages;
+import org.hopproof.net.HostRecord;
+import org.hopproof.net.Identity;
+import org.hopproof.net.rpc.RpcException;
+
+/** Serves the head reads that shared relays carry for their hosts. Thread-safe. */
+final class RelayedReadService implements AutoCloseable {
+    private final ReadKeys keys;
+    private final ClientService clients;
+    private final DirectoryFeed feed;
+    private final HistoryFile history;
+    private final Supplier<List<HostRecord>> voters;
+    private final Executor reader;
+
+    /** A key takes a hundred times as long as a read, and must delay none. The limit on a connection's requests bounds the queue. */
+    private final ExecutorService keySealer = Executors.newFixedThreadPool(
+            Math.max(1, Math.min(4, Runtime.getRuntime().availableProcessors() / 2)),
+            new DefaultThreadFactory("log-read-keys", true));
+
+    RelayedReadService(
+            Identity identity,
+            ClientService clients,
+            DirectoryFeed feed,
+            HistoryFile history,
+            Supplier<List<HostRecord>> voters,
+            Executor reader) {
+        keys = new ReadKeys(identity);
+        this.clients = clients;
+        this.feed = feed;
+        this.history = history;
+        this.voters = voters;
+        this.reader = reader;
+    }
+
+    CompletableFuture<ByteBuf> answerBatch(ClientService.Client relay, byte[] payload) {
+        return clients.serveRead(relay, () -> {
+            requireSharedRelay(relay);
+            HeadProto.HeadBatch batch = Messages.parseMessage(HeadProto.HeadBatch.parser(), payload);
+            clients.limits.chargeHeadReads(relay.account(), batch.getReadsCount());
+            return clients.waitUntilCurrent()
+                    .thenApplyAsync(ignored -> encodeReplies(batch), reader)
+                    .whenComplete(
+                            (response, failure) -> clients.recordPolls(relay, batch.getReadsCount(), failure == null));
+        });
+    }
+
+    private ByteBuf encodeReplies(HeadProto.HeadBatch batch) {
+        FeedView view = feed.getView();
+        boolean areVotersPublished = Set.copyOf(voters.get())
+                .equals(Set.copyOf(view.state().directory().getFederation().replicas()));
+        try {
+            return Unpooled.wrappedBuffer(new HeadResponder(keys, view, history::findHead, areVotersPublished)
+                    .answerBatch(batch)
+                    .toByteArray());
+        } catch (IOException e) {
+            throw new CompletionException(e);
+        }
+    }
+
+    CompletableFuture<ByteBuf> sealKey(ClientService.Client relay, byte[] hostPublicKey) {
+        return clients.serveRead(relay, () -> {
+            requireSharedRelay(relay);
+            return CompletableFuture.supplyAsync(() -> Unpooled.wrappedBuffer(keys.sealKey(hostPublicKey)), keySealer);
+        });
+    }
+
+    CompletableFuture<ByteBuf> listRelays(ClientService.Client host) {
+        return clients.serveRead(
+                host,
+                () -> clients.waitUntilCurrent()
+                        .thenApply(ignored -> Unpooled.wrappedBuffer(
+                                HostRelays.find(feed.getDirectory(), host.key()).toBytes())));
+    }
+
+    private void requireSharedRelay(ClientService.Client client) {
+        Directory directory = feed.getDirectory();
+        RelayRecord relay = directory.findRelay(directory.findRelayIndex(client.key()));
+        if (relay == null || !relay.isShared()) {
+            throw new CompletionException(
+                    new RpcException(RpcException.Code.DENIED, "only a shared relay may carry head reads"));
+        }
+    }
+
+    @Override
+    public void close() {
+        keySealer.shutdown();
+    }
+}

@@ -1,0 +1,139 @@
+package org.hopproof.relay.log;
+
+import com.google.protobuf.ByteString;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.hopproof.core.BadInputException;
+import org.hopproof.log.directory.Directory;
+import org.hopproof.log.head.RelayMethod;
+import org.hopproof.log.proto.HeadProto;
+import org.hopproof.log.wire.Messages;
+import org.hopproof.log.wire.Method;
+import org.hopproof.net.Clock;
+import org.hopproof.net.Fingerprint;
+import org.hopproof.net.HostRecord;
+import org.hopproof.net.RateLimiter;
+import org.hopproof.net.rpc.RpcException;
+
+/**
+ * Serves the {@link RelayMethod}s to bound hosts. A replica that cannot be asked now gives {@code NOT_FOUND}, so that the host
+ * names another. All calls and all futures use the one thread of its {@link Ports}.
+ */
+public final class LogProxy {
+    /** What the proxy needs of its process. */
+    public interface Ports {
+        /** Returns the relay's own mirror, which may be old. */
+        Directory getDirectory();
+
+        List<HostRecord> getReplicas();
+
+        CompletableFuture<byte[]> callReplica(HostRecord replica, Method method, byte[] payload);
+
+        /** Returns the total time in which lookups waited for the relay's bandwidth. */
+        long getCongestedMillis();
+
+        void scheduleTask(long delayMillis, Runnable task);
+
+        CompletableFuture<byte[]> computeInBackground(Supplier<byte[]> task);
+    }
+
+    /** A request takes one token, and its blocks one for each {@link #BYTES_PER_TOKEN}. */
+    private static final int TOKENS_PER_SECOND = 100;
+
+    private static final int TOKEN_BURST_COUNT = 2000;
+    private static final int BYTES_PER_TOKEN = 16 << 10;
+    private static final int TOKENS_PER_KEY = 50;
+    private static final int MAX_REQUEST_LENGTH = 256;
+
+    private final Ports ports;
+    private final Clock clock;
+    private final RateLimiter hostLimits;
+    private final BlockCache blocks = new BlockCache();
+    private final SnapshotServer snapshots;
+    private final Map<HostRecord, ReplicaQueue> queuesByReplica = new HashMap<>();
+
+    public LogProxy(Ports ports, Clock clock) {
+        this.ports = ports;
+        this.clock = clock;
+        hostLimits = new RateLimiter(clock::getMonotonicNanos, TOKENS_PER_SECOND, TOKEN_BURST_COUNT);
+        snapshots = new SnapshotServer(ports, blocks, clock);
+    }
+
+    /** Returns -1 unless {@code host} is bound. */
+    int findHostIndex(Fingerprint host) {
+        Directory directory = ports.getDirectory();
+        int hostIndex = directory.findHostIndex(host);
+        return hostIndex >= 0 && directory.getHostedCount(hostIndex) > 0 ? hostIndex : -1;
+    }
+
+    /** {@code host} is the key that the caller has proven. */
+    public CompletableFuture<byte[]> handleRequest(Fingerprint host, RelayMethod method, byte[] payload)
+            throws RpcException {
+        int hostIndex = findHostIndex(host);
+        if (hostIndex < 0) {
+            throw new RpcException(RpcException.Code.DENIED, "its directory does not bind the host " + host);
+        }
+        if (payload.length > MAX_REQUEST_LENGTH) {
+            throw new BadInputException("a request of " + payload.length + " bytes exceeds " + MAX_REQUEST_LENGTH);
+        }
+        if (method != RelayMethod.READ_SNAPSHOT) {
+            if (hostLimits.isExhausted(hostIndex)) {
+                throw new RpcException(RpcException.Code.OVERLOADED, "this host exceeds the relay's limit on reads");
+            }
+            hostLimits.takeTokens(hostIndex, method == RelayMethod.FETCH_KEY ? TOKENS_PER_KEY : 1);
+        }
+        return switch (method) {
+            case FETCH_KEY -> {
+                var request = Messages.parseMessage(HeadProto.KeyRequest.parser(), payload);
+                yield getQueue(request.getReplica())
+                        .fetchKey(request.getHostPublicKey().toByteArray());
+            }
+            case READ_HEAD -> readHead(host, hostIndex, Messages.parseMessage(HeadProto.RelayedRead.parser(), payload));
+            case READ_BLOCKS -> readBlocks(hostIndex, Messages.parseMessage(HeadProto.BlockRequest.parser(), payload));
+            case READ_SNAPSHOT ->
+                snapshots.readChunk(hostIndex, Messages.parseMessage(HeadProto.SnapshotRequest.parser(), payload));
+        };
+    }
+
+    private ReplicaQueue getQueue(ByteString name) throws RpcException {
+        Fingerprint fingerprint = Fingerprint.fromBytes(name.toByteArray());
+        for (HostRecord replica : ports.getReplicas()) {
+            if (replica.fingerprint().equals(fingerprint)) {
+                return queuesByReplica.computeIfAbsent(
+                        replica, unused -> new ReplicaQueue(ports, replica, blocks, clock));
+            }
+        }
+        throw new RpcException(RpcException.Code.NOT_FOUND, "it does not know the replica " + fingerprint);
+    }
+
+    private CompletableFuture<byte[]> readHead(Fingerprint host, int hostIndex, HeadProto.RelayedRead request)
+            throws RpcException {
+        HeadProto.HeadBatch.Read read = HeadProto.HeadBatch.Read.newBuilder()
+                .setHost(Messages.wrapBytes(host.toBytes()))
+                .setSealedRequest(request.getSealedRequest())
+                .build();
+        return getQueue(request.getReplica()).readHead(read).thenApply(reply -> {
+            HeadProto.RelayedReply.Builder relayed =
+                    HeadProto.RelayedReply.newBuilder().setSealedReply(reply.sealedReply());
+            HeadProto.BlockPage page = blocks.findPage(request.getBlockHeight(), reply.height());
+            if (page != null) {
+                hostLimits.takeTokens(hostIndex, page.getDeltas().size() / BYTES_PER_TOKEN);
+                relayed.setBlocks(page);
+            }
+            return relayed.build().toByteArray();
+        });
+    }
+
+    private CompletableFuture<byte[]> readBlocks(int hostIndex, HeadProto.BlockRequest request) throws RpcException {
+        HeadProto.BlockPage page = blocks.findPage(request.getStartHeight(), request.getEndHeight());
+        if (page == null) {
+            throw new RpcException(
+                    RpcException.Code.NOT_FOUND, "it lacks the blocks after height " + request.getStartHeight());
+        }
+        hostLimits.takeTokens(hostIndex, page.getDeltas().size() / BYTES_PER_TOKEN);
+        return CompletableFuture.completedFuture(page.toByteArray());
+    }
+}

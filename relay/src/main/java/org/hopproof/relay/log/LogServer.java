@@ -1,0 +1,158 @@
+package org.hopproof.relay.log;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.EventLoop;
+import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
+import org.hopproof.log.client.RemoteLogClient;
+import org.hopproof.log.directory.Directory;
+import org.hopproof.log.head.RelayMethod;
+import org.hopproof.log.wire.Method;
+import org.hopproof.net.Environment;
+import org.hopproof.net.Fingerprint;
+import org.hopproof.net.HostRecord;
+import org.hopproof.net.Identity;
+import org.hopproof.net.MetricSet;
+import org.hopproof.net.TaskGuard;
+import org.hopproof.net.Transport;
+import org.hopproof.net.rpc.RpcClient;
+import org.hopproof.net.rpc.RpcException;
+import org.hopproof.net.rpc.RpcServer;
+
+/** Runs a {@link LogProxy} on one event loop, with its connections from hosts and one to each replica. Thread-safe. */
+public final class LogServer implements AutoCloseable {
+    /** A host needs one. Those of its earlier processes may stay for a minute. */
+    private static final int MAX_CONNECTIONS_PER_HOST = 16;
+
+    private final Transport transport;
+    private final EventLoop eventLoop;
+    private final LogProxy proxy;
+    private final Consumer<Channel> acceptor;
+    private final Map<HostRecord, RpcClient> connectionsByReplica = new HashMap<>();
+    private final Object2IntOpenHashMap<Fingerprint> connectionCountsByHost = new Object2IntOpenHashMap<>();
+    private final AtomicInteger connectionCount = new AtomicInteger();
+    private final LongAdder sentByteCount = new LongAdder();
+
+    /** {@code client} supplies the replicas and the relay's grant, and stays open. */
+    public LogServer(
+            Identity identity,
+            RemoteLogClient client,
+            Supplier<Directory> directorySupplier,
+            LongSupplier congestedMillisSupplier,
+            Environment environment) {
+        transport = new Transport("relay-log", 1, environment.interceptor());
+        eventLoop = transport.getNextEventLoop();
+        proxy = new LogProxy(
+                new LogProxy.Ports() {
+                    @Override
+                    public Directory getDirectory() {
+                        return directorySupplier.get();
+                    }
+
+                    @Override
+                    public List<HostRecord> getReplicas() {
+                        return client.getFederation().replicas();
+                    }
+
+                    @Override
+                    public CompletableFuture<byte[]> callReplica(HostRecord replica, Method method, byte[] payload) {
+                        return connectionsByReplica
+                                .computeIfAbsent(replica, unused -> client.createConnection(transport, replica))
+                                .call(method, payload);
+                    }
+
+                    @Override
+                    public long getCongestedMillis() {
+                        return congestedMillisSupplier.getAsLong();
+                    }
+
+                    @Override
+                    public void scheduleTask(long delayMillis, Runnable task) {
+                        eventLoop.schedule(TaskGuard.guardTask(task), delayMillis, TimeUnit.MILLISECONDS);
+                    }
+
+                    @Override
+                    public CompletableFuture<byte[]> computeInBackground(Supplier<byte[]> task) {
+                        return CompletableFuture.supplyAsync(task, transport::executeInBackground)
+                                .whenCompleteAsync((result, failure) -> {}, eventLoop);
+                    }
+                },
+                environment.clock());
+        acceptor = RpcServer.createAcceptor(eventLoop, identity, RelayMethod.class, HostSession::new);
+    }
+
+    /** Moves {@code channel} to this server's event loop, adds the handlers, and then runs {@code listener} there. */
+    void adoptConnection(Channel channel, Runnable listener) {
+        channel.deregister().addListener(deregistered -> {
+            try {
+                eventLoop.register(channel).addListener(registered -> {
+                    if (registered.isSuccess() && channel.isActive()) {
+                        acceptor.accept(channel);
+                        listener.run();
+                    }
+                });
+            } catch (RejectedExecutionException closed) {
+                channel.close();
+            }
+        });
+    }
+
+    public void addMetrics(MetricSet metrics) {
+        metrics.addGauge("relay_log_connections", "Connections from hosts' log clients", connectionCount.get());
+        metrics.addCounter("relay_log_sent_bytes", "Bytes of heads, blocks and snapshots sent to hosts", sentByteCount);
+    }
+
+    @Override
+    public void close() {
+        transport.close();
+    }
+
+    private final class HostSession implements RpcServer.Session<RelayMethod> {
+        private final Fingerprint host;
+        private final boolean isWithinLimit;
+
+        HostSession(Fingerprint host) {
+            this.host = host;
+            isWithinLimit = connectionCountsByHost.addTo(host, 1) < MAX_CONNECTIONS_PER_HOST;
+            connectionCount.incrementAndGet();
+        }
+
+        @Override
+        public RpcServer.Access getAccess() {
+            return isWithinLimit && proxy.findHostIndex(host) >= 0 ? RpcServer.Access.CLIENT : RpcServer.Access.NONE;
+        }
+
+        @Override
+        public CompletableFuture<ByteBuf> handleRequest(RelayMethod method, byte[] payload) throws IOException {
+            if (!isWithinLimit) {
+                throw new RpcException(
+                        RpcException.Code.DENIED, "this host already has " + MAX_CONNECTIONS_PER_HOST + " connections");
+            }
+            return proxy.handleRequest(host, method, payload).thenApply(response -> {
+                sentByteCount.add(response.length);
+                return Unpooled.wrappedBuffer(response);
+            });
+        }
+
+        @Override
+        public void closeSession() {
+            connectionCount.decrementAndGet();
+            if (connectionCountsByHost.addTo(host, -1) == 1) {
+                connectionCountsByHost.removeInt(host);
+            }
+        }
+    }
+}
