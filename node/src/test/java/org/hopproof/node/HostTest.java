@@ -210,7 +210,10 @@ class HostTest {
         assertThat(result.evidence)
                 .allMatch(proof -> new ProofBatch(LaneSelector.Mode.SCALAR)
                         .verifyProof(
-                                directory.locateLeaf(directory.findIndex(proof.asn()), directory.findIndex(proof.subject()), new LeafAddress()),
+                                directory.locateLeaf(
+                                        directory.findIndex(proof.asn()),
+                                        directory.findIndex(proof.subject()),
+                                        new LeafAddress()),
                                 proof.opening(),
                                 0,
                                 proof.opening().length));

@@ -32,7 +32,10 @@ class PeerClaimTest extends ProverTestBase {
         Directory directory = fixture.log.getDirectory();
         byte[] claim = new byte[PeerClaimOpener.CLAIM_LENGTH];
         PeerClaimOpener.copyClaim(
- directory.locateLeaf(directory.findIndex(reply.question().prover), directory.findIndex(reply.question().subject), new LeafAddress()),
+                directory.locateLeaf(
+                        directory.findIndex(reply.question().prover),
+                        directory.findIndex(reply.question().subject),
+                        new LeafAddress()),
                 ByteBuffer.allocate(reply.peerFields().length + reply.opening().length)
                         .put(reply.peerFields())
                         .put(reply.opening())

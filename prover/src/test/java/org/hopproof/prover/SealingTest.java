@@ -131,7 +131,8 @@ class SealingTest extends ProverTestBase implements BundlePublisher {
         for (int subject : asns(2, 3, 4)) {
             byte[] expected = host.sendQuestion(1, subject).opening();
             if (subject == 3) {
-                byte[] peerKey = prover.getCurrent().findPeerKey(fixture.log.getDirectory().findIndex(3));
+                byte[] peerKey = prover.getCurrent()
+                        .findPeerKey(fixture.log.getDirectory().findIndex(3));
                 ByteBuffer.wrap(expected).put(Proofs.PEER).put(peerKey);
             }
             assertThat(decryptAnswer(subject)).isEqualTo(expected);

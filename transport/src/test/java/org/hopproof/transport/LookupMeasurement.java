@@ -141,7 +141,8 @@ public final class LookupMeasurement implements SealedAnswerSource.Listener {
         }
         for (pendingCount = 0; pendingCount < batchSize; pendingCount++) {
             int index = nextIndex++ & (DISTINCT_LOOKUP_COUNT - 1);
-            if (!source.requestSealedAnswer(provers[index], 1, ids[2 * index], ids[2 * index + 1], BundleHeader.MAX_SEALED_LENGTH, index)) {
+            if (!source.requestSealedAnswer(
+                    provers[index], 1, ids[2 * index], ids[2 * index + 1], BundleHeader.MAX_SEALED_LENGTH, index)) {
                 hostLoop.execute(() -> onSealedMiss(index, false));
             }
         }

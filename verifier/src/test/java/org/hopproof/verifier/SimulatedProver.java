@@ -6,9 +6,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
-import org.hopproof.core.crypto.LaneSelector;
 import org.hopproof.core.commitment.OwnCommitment;
 import org.hopproof.core.commitment.PeerClaims;
+import org.hopproof.core.crypto.LaneSelector;
 import org.hopproof.core.crypto.Sha256;
 import org.hopproof.core.policy.Policy;
 import org.hopproof.core.proof.TieredTree;
@@ -58,7 +58,9 @@ final class SimulatedProver {
 
         @Override
         public byte[] createOpening(int subjectIndex) {
-            return Arrays.copyOf(tree.createProof(subjectIndex, directory::getAsn), tree.createAddress().setSubject(0, subjectIndex).getProofLength());
+            return Arrays.copyOf(
+                    tree.createProof(subjectIndex, directory::getAsn),
+                    tree.createAddress().setSubject(0, subjectIndex).getProofLength());
         }
 
         @Override
@@ -128,7 +130,8 @@ final class SimulatedProver {
     /** Returns the bundle entry with {@code id}, or null. Every subject has one. */
     byte[] findSealedAnswer(byte[] id, Directory directory) {
         if (sealedAnswers.isEmpty()) {
-            List<AnswerSealer.Request> requests = IntStream.range(0, tree.getSpec().leafCount())
+            List<AnswerSealer.Request> requests = IntStream.range(
+                            0, tree.getSpec().leafCount())
                     .mapToObj(index -> new AnswerSealer.Request(
                             index,
                             TokenKind.LINK,

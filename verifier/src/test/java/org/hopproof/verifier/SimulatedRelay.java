@@ -48,7 +48,8 @@ final class SimulatedRelay implements SealedAnswerSource.Factory {
             }
 
             @Override
-            public boolean requestSealedAnswer(int prover, int epoch, long idHigh, long idLow, int prefixLength, int tag) {
+            public boolean requestSealedAnswer(
+                    int prover, int epoch, long idHigh, long idLow, int prefixLength, int tag) {
                 if (!isConnected) {
                     return false;
                 }
@@ -60,7 +61,7 @@ final class SimulatedRelay implements SealedAnswerSource.Factory {
                                 .putLong(idHigh)
                                 .putLong(idLow)
                                 .array(),
- prefixLength);
+                        prefixLength);
                 eventLoop.schedule(() -> deliverOutcome(listener, tag, answer), delayMillis, TimeUnit.MILLISECONDS);
                 return true;
             }

@@ -53,7 +53,8 @@ final class ProofChecker {
         }
         TreeShape shape = commitment.shape();
         return shape != null
-                ? locks.verifyPeerKey(locateLeaf(proof, commitment, shape), proof.opening(), Proofs.SECRET_OFFSET, key, 0)
+                ? locks.verifyPeerKey(
+                        locateLeaf(proof, commitment, shape), proof.opening(), Proofs.SECRET_OFFSET, key, 0)
                 : format1.verifyPeerKey(proof.opening(), OpeningVerifier.getPeerLockOffset(0), key, 0);
     }
 

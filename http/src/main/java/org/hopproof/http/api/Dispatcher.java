@@ -71,7 +71,7 @@ final class Dispatcher {
 
     /** Operations that disclose nothing private without the log, and so accept a credential that it has not confirmed. */
     private static final Set<String> LOG_INDEPENDENT_PATHS =
-            Set.of("/status", "/metrics", "status", "verify", "batch", "enforcement/release");
+            Set.of("/status", "/metrics", "status", "verify", "batch", "enforcement/release", "enforcement/filters");
 
     /** The states in which the log does not show this host a record, so it cannot know the current credentials. */
     private static final Set<StateStatus> UNCONFIRMED_STATES = EnumSet.of(

@@ -63,8 +63,8 @@ record Enrollment(ProcessDirectory directory) {
             commands.add(Commands.addRelays(empty, federationKey, relays));
         }
         commands.addAll(Commands.listAsns(empty, federationKey, topology.getAsns()));
-        commands.add(Commands.setShape(
-                empty.applyCommands(commands), federationKey, ShapeSample.rankProviders(topology)));
+        commands.add(
+                Commands.setShape(empty.applyCommands(commands), federationKey, ShapeSample.rankProviders(topology)));
         commands.addAll(Commands.admit(empty, federationKey, admissions));
 
         federationKey.save(getFederationKeyFile());

@@ -79,8 +79,9 @@ final class BundleArchive {
 
     /** An id depends on no other value of the leaf's address. */
     static byte[] deriveId(int prover, int subject, byte[] root, long firstHalf, long secondHalf) {
-        LeafAddress address =
-                new LeafAddress().setTree(prover, 0, TreeShape.UNRANKED, 1, root, 0).setSubject(subject, 0);
+        LeafAddress address = new LeafAddress()
+                .setTree(prover, 0, TreeShape.UNRANKED, 1, root, 0)
+                .setSubject(subject, 0);
         return LookupIdBatch.deriveId(address, TokenKind.LINK, firstHalf, secondHalf);
     }
 

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.concurrent.ForkJoinTask;
 import java.util.stream.IntStream;
 import org.hopproof.log.directory.Directory;
+import org.hopproof.log.migration.OldSnapshots;
 import org.hopproof.log.proto.LogProto;
 import org.hopproof.log.register.LogState;
 import org.hopproof.log.register.Register;
@@ -57,7 +58,7 @@ public final class SnapshotCodec {
     public static Directory decodeDirectory(byte[] snapshot) {
         return Binary.decode(snapshot, input -> {
             sliceRegisters(input);
-            return Directory.readFrom(input);
+            return Binary.decode(OldSnapshots.upgradeSnapshot(input), Directory::readFrom);
         });
     }
 

@@ -12,6 +12,7 @@ import org.hopproof.log.directory.Directory;
 import org.hopproof.log.storage.HistoryFile;
 import org.hopproof.log.storage.RaftFile;
 import org.hopproof.log.storage.RaftImage;
+import org.hopproof.log.wire.SnapshotCodec;
 import org.hopproof.net.Address;
 import org.hopproof.net.Binary;
 import org.junit.jupiter.api.Test;
@@ -23,7 +24,7 @@ class VersionOneTest {
     private static final String HEAD = "17:4c12ae002f0f76c49599aadec595dbd70db9e2532063891daf8e031221a8613e";
 
     private static Directory readSnapshot() throws IOException {
-        return Binary.decode(Files.readAllBytes(FILES.resolve("directory.snapshot")), Directory::readFrom);
+        return SnapshotCodec.decodeDirectory(Files.readAllBytes(FILES.resolve("directory.snapshot")));
     }
 
     private static void assertEqualsSnapshot(Directory directory) throws IOException {
@@ -35,7 +36,10 @@ class VersionOneTest {
         Directory directory = readSnapshot();
 
         assertThat(directory.getHead()).hasToString(HEAD);
-        assertThat(List.of(0, 1, 2)).map(directory::getEpoch).containsExactly(0, 3, 2);
+        assertThat(List.of(0, 1, 2))
+                .map(index -> directory.getRoot(index).length == 0 ? 0 : directory.getLastEpoch(index))
+                .containsExactly(0, 3, 2);
+        assertThat(List.of(0, 1, 2)).map(directory::getEpoch).containsOnly(0);
         assertThat(List.of(0, 1, 2))
                 .map(slot -> directory.getHostIndex(1, slot))
                 .containsExactly(2, -1, -1);

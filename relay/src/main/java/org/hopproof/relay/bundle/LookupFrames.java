@@ -64,8 +64,14 @@ public final class LookupFrames {
     private LookupFrames() {}
 
     /** Appends a lookup to a frame from {@link Frames#beginFrame}. */
-    public static void writeLookup(ByteBuf frame, int tag, int prover, int epoch, long idHigh, long idLow, int prefixLength) {
-        frame.writeInt(tag).writeInt(prover).writeInt(epoch).writeLong(idHigh).writeLong(idLow).writeShort(prefixLength);
+    public static void writeLookup(
+            ByteBuf frame, int tag, int prover, int epoch, long idHigh, long idLow, int prefixLength) {
+        frame.writeInt(tag)
+                .writeInt(prover)
+                .writeInt(epoch)
+                .writeLong(idHigh)
+                .writeLong(idLow)
+                .writeShort(prefixLength);
     }
 
     /** Reads all of {@code lookups}, and returns a frame that refuses them. */

@@ -140,7 +140,10 @@ public final class LookupHandler {
         int index = 0;
         for (; index < count; index++) {
             Bundle bundle = bundles[index];
-            int length = bundle == null ? 0 : bundle.getPrefixLength(batch.getShort(index * LookupFrames.LOOKUP_LENGTH + LookupFrames.PREFIX_LENGTH));
+            int length = bundle == null
+                    ? 0
+                    : bundle.getPrefixLength(
+                            batch.getShort(index * LookupFrames.LOOKUP_LENGTH + LookupFrames.PREFIX_LENGTH));
             if (LookupFrames.RESULT_HEADER_LENGTH + length > results.remaining()) {
                 break;
             }

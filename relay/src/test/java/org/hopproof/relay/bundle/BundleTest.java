@@ -93,8 +93,7 @@ class BundleTest {
 
     @Test
     void limitsCoverTheLargestDirectory() {
-        assertThat(Proofs.getPaddedLength(Directory.MAX_SIZE))
-                .isLessThanOrEqualTo(BundleHeader.MAX_SEALED_LENGTH);
+        assertThat(Proofs.getPaddedLength(Directory.MAX_SIZE)).isLessThanOrEqualTo(BundleHeader.MAX_SEALED_LENGTH);
         assertThat(Proofs.getPaddedLength(1)).isGreaterThanOrEqualTo(BundleHeader.MIN_SEALED_LENGTH);
         assertThatThrownBy(() -> buildBundle(List.of(), BundleHeader.MAX_ENTRY_COUNT + 1, 1))
                 .isInstanceOf(IllegalArgumentException.class);

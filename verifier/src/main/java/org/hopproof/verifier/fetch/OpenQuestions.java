@@ -94,7 +94,9 @@ final class OpenQuestions extends SlotTable<Querier> {
         }
         int sum = 0;
         for (int index = 0; index < count; index++) {
-            sum += directory.getEpoch(indexes[index]) + directory.getLeafCount(indexes[index]) + (directory.getRoot(indexes[index]) == null ? 0 : 1);
+            sum += directory.getEpoch(indexes[index])
+                    + directory.getLeafCount(indexes[index])
+                    + (directory.getRoot(indexes[index]) == null ? 0 : 1);
         }
         for (int index = 0; index < count; index++) {
             byte[] root = directory.getRoot(indexes[index]);

@@ -44,7 +44,9 @@ final class OutcomeWriter {
     void writeSealedAnswer(byte[] bytes, int offset) {
         AnswerCache cache = questions.getOwner().cache();
         int end = closeQuestion(cache);
-        Answer answer = Proofs.isProvider(bytes, offset) ? Answer.PROVIDER : Proofs.hasPeerKey(bytes, offset) ? Answer.PEER : Answer.NOT_PROVIDER;
+        Answer answer = Proofs.isProvider(bytes, offset)
+                ? Answer.PROVIDER
+                : Proofs.hasPeerKey(bytes, offset) ? Answer.PEER : Answer.NOT_PROVIDER;
         // Another event loop may have written the answer of a later epoch.
         if (end != AnswerCache.NO_END
                 && LinkEnd.getEpoch(cache.getWord(end)) <= questions.getInt(OpenQuestions.EPOCH)) {
