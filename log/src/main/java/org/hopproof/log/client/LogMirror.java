@@ -142,17 +142,22 @@ public final class LogMirror implements AutoCloseable {
         return request;
     }
 
+    /** Relays carry the periodic syncs, so requested ones neither move nor replace those: that would date a write. */
     private void runSyncLoop() {
         List<CompletableFuture<LogView>> batch = new ArrayList<>();
         try {
-            while (!isClosed) {
-                requests.drainTo(batch);
-                syncOnce(batch);
-                batch.clear();
-                CompletableFuture<LogView> request =
-                        requests.poll(getIntervalMillis(view.directory().getHostCount()), TimeUnit.MILLISECONDS);
+            for (long pollNanos = System.nanoTime(); !isClosed; ) {
+                long intervalNanos = TimeUnit.MILLISECONDS.toNanos(getIntervalMillis(view.directory().getHostCount()));
+                if (System.nanoTime() - pollNanos >= 0) {
+                    syncOnce(List.of());
+                    pollNanos += ((System.nanoTime() - pollNanos) / intervalNanos + 1) * intervalNanos;
+                }
+                CompletableFuture<LogView> request = requests.poll(pollNanos - System.nanoTime(), TimeUnit.NANOSECONDS);
                 if (request != null) {
                     batch.add(request);
+                    requests.drainTo(batch);
+                    syncOnce(batch);
+                    batch.clear();
                 }
             }
         } catch (InterruptedException e) {
@@ -171,7 +176,7 @@ public final class LogMirror implements AutoCloseable {
         long sendMillis = clock.getWallMillis();
         RegisterSync sync;
         try {
-            sync = sendSync(known).get();
+            sync = sendSync(known, batch.isEmpty()).get();
         } catch (ExecutionException e) {
             reportFailure(e.getCause() == null ? e : e.getCause(), batch);
             return;
@@ -196,10 +201,13 @@ public final class LogMirror implements AutoCloseable {
         batch.forEach(request -> request.complete(synced));
     }
 
-    private CompletableFuture<RegisterSync> sendSync(Directory known) {
-        return registerClient == null || subscriber == null
-                ? client.sync(known).thenApply(directory -> new RegisterSync(directory, Map.of()))
-                : registerClient.sync(known, subscriber.beginSync());
+    private CompletableFuture<RegisterSync> sendSync(Directory known, boolean isPeriodic) {
+        if (registerClient == null || subscriber == null) {
+            return (isPeriodic ? client.poll(known) : client.sync(known))
+                    .thenApply(directory -> new RegisterSync(directory, Map.of()));
+        }
+        List<RegisterQuery> queries = subscriber.beginSync();
+        return isPeriodic ? registerClient.poll(known, queries) : registerClient.sync(known, queries);
     }
 
     private void publishView(LogView synced) {
