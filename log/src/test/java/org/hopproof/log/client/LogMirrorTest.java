@@ -2,9 +2,12 @@ package org.hopproof.log.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.hopproof.net.Polling.waitUntil;
 
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import org.hopproof.log.directory.Block;
 import org.hopproof.log.directory.Command;
@@ -31,6 +34,7 @@ class LogMirrorTest {
     }
 
     private final ManualClock clock = new ManualClock();
+    private final AtomicInteger pollCount = new AtomicInteger();
     private final InMemoryLog log = new InMemoryLog();
     private volatile Supplier<CompletableFuture<Directory>> responder = log::sync;
 
@@ -52,6 +56,12 @@ class LogMirrorTest {
 
         @Override
         public CompletableFuture<Directory> sync(Directory known) {
+            return responder.get();
+        }
+
+        @Override
+        public CompletableFuture<Directory> poll(Directory known) {
+            pollCount.incrementAndGet();
             return responder.get();
         }
 
@@ -116,6 +126,7 @@ class LogMirrorTest {
 
             clock.wallMillis = 25_000;
             assertThatThrownBy(mirror.syncNow()::join).hasCauseInstanceOf(ForkException.class);
+            assertThat(mirror.whenForked()).isCompleted();
             assertThat(mirror.getView().directory()).isSameAs(log.getDirectory());
             assertThat(mirror.getView().isUsable(clock)).isFalse();
         }
@@ -131,6 +142,21 @@ class LogMirrorTest {
             log.listAsns(1);
 
             assertThat(mirror.syncNow().join().directory().getSize()).isEqualTo(1);
+        }
+    }
+
+    @Test
+    void requestedSyncsDoNotReplaceThePeriodicOnes() {
+        try (LogMirror mirror = LogMirror.start(client, clock)) {
+            AtomicBoolean isDone = new AtomicBoolean();
+            CompletableFuture<Void> requester = CompletableFuture.runAsync(() -> {
+                while (!isDone.get()) {
+                    mirror.syncNow().join();
+                }
+            }, task -> new Thread(task).start());
+            waitUntil(() -> pollCount.get() >= 3);
+            isDone.set(true);
+            requester.join();
         }
     }
 
