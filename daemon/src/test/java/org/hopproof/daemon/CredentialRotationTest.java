@@ -15,9 +15,8 @@ import org.hopproof.gateway.client.ClientProfile;
 import org.hopproof.gateway.client.VerifyClient;
 import org.hopproof.http.api.ApiClient;
 import org.hopproof.net.Environment;
+import org.hopproof.prover.state.AccessChanges;
 import org.hopproof.prover.store.Access;
-import org.hopproof.prover.store.NodeStore;
-import org.hopproof.prover.store.SecretsRequest;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
@@ -36,8 +35,7 @@ class CredentialRotationTest {
         try (var federation = new PrivateFederation(POLICIES, 0, Environment.SYSTEM);
                 var routerClient = new VerifyClient();
                 var operatorClient = new VerifyClient();
-                var scraperClient = new VerifyClient();
-                NodeStore store = NodeStore.open(federation.getDataDirectory())) {
+                var scraperClient = new VerifyClient()) {
             federation.getDaemon().whenReady().join();
             ClientProfile operator = federation.getProfiles().get(0);
             ClientProfile router = federation
@@ -54,7 +52,7 @@ class CredentialRotationTest {
             new ApiClient(scraper).openLines("/metrics").close();
             assertThatThrownBy(scraperClient.openSession(scraper)::join).hasMessageContaining("credential");
 
-            store.addRequest(1, SecretsRequest.replaceCredential(Access.ROUTER, "replacement"));
+            federation.getDaemon().getHost().findNode(1).getProver().submitChange(AccessChanges.replaceCredential(Access.ROUTER, "replacement")).join();
 
             waitUntil(() -> routerClient
                     .openSession(router)

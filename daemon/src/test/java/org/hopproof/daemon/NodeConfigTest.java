@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.hopproof.core.BadInputException;
+import org.hopproof.prover.HostFiles;
 import org.hopproof.prover.budget.BudgetSettings;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -109,5 +110,12 @@ class NodeConfigTest {
         assertThatThrownBy(() -> loadText(text))
                 .isInstanceOf(BadInputException.class)
                 .hasMessageContainingAll("node.toml", expectedMessage);
+    }
+
+    @Test
+    void fileOfAStandbyOfVersion040LoadsAndHasTheKeysBesideIt(@TempDir Path parent) throws IOException {
+        Path file = Files.writeString(parent.resolve("node.toml"), "replication_listen = \"0.0.0.0:8475\"\n");
+
+        assertThat(NodeConfig.load(file).resolveFiles()).isEqualTo(new HostFiles(parent, parent.resolve("data")));
     }
 }

@@ -23,7 +23,7 @@ import org.hopproof.net.Address;
 import org.hopproof.net.Environment;
 import org.hopproof.net.Identity;
 import org.hopproof.net.Polling;
-import org.hopproof.prover.replication.AdmissionFile;
+import org.hopproof.prover.HostFiles;
 import org.hopproof.prover.store.Provisioning;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -60,7 +60,7 @@ class WarmUpTest {
     void keepsTheFilesBesideItsConfigurationInItsOwnDirectory() throws Exception {
         List<Policy> policies = List.of(new Policy(1, new int[0], new int[0], new int[0]));
         try (var federation = new PrivateFederation(policies, 0, Environment.SYSTEM)) {
-            Polling.waitUntil(() -> Files.exists(federation.getDataDirectory().resolve(AdmissionFile.FILE_NAME)));
+            Polling.waitUntil(() -> Files.exists(federation.getDataDirectory().resolve(HostFiles.ADMISSION_FILE_NAME)));
         }
     }
 
