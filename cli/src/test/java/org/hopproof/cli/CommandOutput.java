@@ -12,8 +12,8 @@ import java.util.List;
 import org.hopproof.net.Json;
 
 /** What one command printed and returned when it ran in this process. */
-record CommandOutput(int status, String out, String err) {
-    static CommandOutput runCommand(Object... arguments) {
+public record CommandOutput(int status, String out, String err) {
+    public static CommandOutput runCommand(Object... arguments) {
         StringWriter out = new StringWriter();
         StringWriter err = new StringWriter();
         int status = Main.createCommandLine()

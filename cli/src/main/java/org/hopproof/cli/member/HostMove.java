@@ -22,12 +22,17 @@ import org.jspecify.annotations.Nullable;
 
 /** Makes a stopped host the only host of its networks, with one write each. The caller holds the node's lock. */
 record HostMove(NodeFiles files, List<RecoveryKey> recoveryKeys, ReportOptions report) {
+    @FunctionalInterface
+    private interface ChangeSource {
+        Change prepareChange() throws IOException;
+    }
+
     /** Keeps the host key. */
     void moveNetworks(List<NetworkOrigin> origins) throws IOException {
         Identity key = files.loadIdentity();
         Set<Integer> remaining = collectAsns(origins);
-        moveWithHostKey(key, origins, key, remaining);
-        moveWithRecoveryKeys(key, remaining);
+        moveWithHostKey(key, origins, () -> createChange(key), remaining);
+        moveWithRecoveryKeys(() -> createChange(key), remaining);
         checkMoved(remaining);
     }
 
@@ -43,9 +48,13 @@ record HostMove(NodeFiles files, List<RecoveryKey> recoveryKeys, ReportOptions r
         List<NetworkOrigin> origins =
                 files.selectNetworks(Objects.requireNonNullElse(oldKey, newKey).getFingerprint(), null);
         Set<Integer> remaining = collectAsns(origins);
-        newKey.save(keyFile.getPath());
+        // No write precedes the file, and a command that makes none leaves no file.
+        ChangeSource change = () -> {
+            newKey.save(keyFile.getPath());
+            return createChange(newKey);
+        };
         if (oldKey != null) {
-            moveWithHostKey(oldKey, origins, newKey, remaining);
+            moveWithHostKey(oldKey, origins, change, remaining);
         }
         if (isRepeated && !remaining.isEmpty()) {
             try (RecordSession session = RecordSession.open(files, newKey, origins)) {
@@ -53,7 +62,7 @@ record HostMove(NodeFiles files, List<RecoveryKey> recoveryKeys, ReportOptions r
             }
         }
         if (oldKey == null || remaining.size() == origins.size()) {
-            moveWithRecoveryKeys(newKey, remaining);
+            moveWithRecoveryKeys(change, remaining);
         }
         if (remaining.size() == origins.size()) {
             checkMoved(remaining);
@@ -95,7 +104,7 @@ record HostMove(NodeFiles files, List<RecoveryKey> recoveryKeys, ReportOptions r
     }
 
     /** Removes the moved networks from {@code remaining}. */
-    private void moveWithHostKey(Identity key, List<NetworkOrigin> origins, Identity target, Set<Integer> remaining)
+    private void moveWithHostKey(Identity key, List<NetworkOrigin> origins, ChangeSource change, Set<Integer> remaining)
             throws IOException {
         List<NetworkOrigin> importable = origins.stream()
                 .map(origin -> origin instanceof NetworkImport old ? old.withTakeover() : origin)
@@ -103,14 +112,16 @@ record HostMove(NodeFiles files, List<RecoveryKey> recoveryKeys, ReportOptions r
         try (RecordSession session = RecordSession.openAsHost(files, key, importable)) {
             List<Integer> hosted =
                     remaining.stream().filter(asn -> !session.isDenied(asn)).toList();
-            session.submitChanges(hosted, createChange(target));
+            if (!hosted.isEmpty()) {
+ session.submitChanges(hosted, change.prepareChange());
+}
             hosted.forEach(remaining::remove);
         }
     }
 
-    private void moveWithRecoveryKeys(Identity target, Set<Integer> remaining) throws IOException {
+    private void moveWithRecoveryKeys(ChangeSource change, Set<Integer> remaining) throws IOException {
         for (RecoveryKey key : recoveryKeys) {
-            key.submitChanges(files, remaining, records -> createChange(target))
+            key.submitChanges(files, remaining, records -> change.prepareChange())
                     .forEach(state -> remaining.remove(state.getAsn()));
         }
     }

@@ -24,6 +24,7 @@ import org.hopproof.core.Labels;
 import org.hopproof.core.path.Asn;
 import org.hopproof.daemon.NodeConfig;
 import org.hopproof.gateway.client.ClientProfile;
+import org.hopproof.log.directory.Admission;
 import org.hopproof.log.directory.Directory;
 import org.hopproof.net.Clock;
 import org.hopproof.net.DurableFiles;
@@ -184,6 +185,10 @@ final class HostRestore {
             } else if (!Arrays.equals(replacement.presharedKey(), entry.presharedKey())) {
                 checkReplacing(hostFiles.getAccessFile() + " already holds AS" + entry.asn() + ", with other keys");
                 copyToArchive(hostFiles.getAccessFile());
+                Admission admission = readIntact(hostFiles.getAdmissionFile(), Admission::load);
+                if (admission != null && Asn.toLong(admission.asn()) == entry.asn()) {
+                    archiveFile(hostFiles.getAdmissionFile());
+                }
             }
         }
         return others;

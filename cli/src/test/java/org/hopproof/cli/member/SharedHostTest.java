@@ -1,95 +1,86 @@
 package org.hopproof.cli.member;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.List;
 import java.util.Map;
-import org.hopproof.daemon.NodeConfig;
-import org.hopproof.log.directory.Admission;
-import org.hopproof.log.directory.Commands;
-import org.hopproof.net.Fingerprint;
+import org.hopproof.prover.ProverGroup;
+import org.hopproof.prover.ProverStatus.State;
 import org.hopproof.prover.budget.BudgetSettings;
-import org.hopproof.prover.store.NodeStore;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Restores and moves on a host of two networks. */
-class SharedHostTest extends RestoreTestBase {
-    private static final int OTHER_ASN = 64501;
+class SharedHostTest extends MemberTestBase {
+    private static final int OTHER_ASN = 64505;
+    private static final BudgetSettings LIMITS = new BudgetSettings(0, 16, 2);
 
-    @Test
-    void aNewerBackupOfOneNetworkKeepsItsLimitsAndLeavesThoseOfTheHost() throws IOException {
-        BudgetSettings limits = new BudgetSettings(0, 16, 2);
-        configureLimits(nodeDirectory, limits);
-        Path target = addToAnotherHost();
-        runCommand(new MoveCommand(), "--config", getConfig(target), "--as", "4200000000");
-        restoreBackup(target, "--replace");
-
-        assertThat(NodeConfig.load(getConfig(target)).budget).isEqualTo(BudgetSettings.DEFAULT);
-        assertThat(startNode(target).getBudget().createReport().settings()).isEqualTo(limits);
-    }
-
-    @Test
-    void aNewerBackupOfAnAddedHostKeepsTheKeyAndTheOtherNetwork() throws IOException {
-        saveBackup();
-        Path target = root.resolve("other");
-        runInit("--as", OTHER_ASN, "--directory", target);
-        restoreBackup(target);
-        Map<String, List<String>> expectedTables = readTables(target);
-        Fingerprint expectedKey = NodeFiles.load(getConfig(target)).loadFingerprint();
-        restoreBackup(target, "--replace");
-
-        assertThat(readTables(target)).isEqualTo(expectedTables);
-        assertThat(NodeFiles.load(getConfig(target)).loadFingerprint()).isEqualTo(expectedKey);
-    }
-
-    @Test
-    void restoreAdvisesAMoveThatKeepsTheHostKey() {
-        assertThat(restoreBackup(addToAnotherHost(), "--replace")).contains("'hopproof move --as 4200000000'");
+    @BeforeEach
+    void startBothMembersOnce() throws IOException {
+        configureLimits("first", LIMITS);
+        startNode("first");
+        runInit("shared", Integer.toString(OTHER_ASN));
+        admitMember("shared");
+        waitForState(launchNode("shared").getProvers().findProver(OTHER_ASN), State.NO_POLICY);
+        stopNodes();
     }
 
     @ParameterizedTest
-    @CsvSource({"false, false", "true, false", "false, true"})
-    void rotatingTheHostKeyLeavesADepartedNetwork(boolean isKeyDamaged, boolean isRevoked) throws IOException {
-        Path shared = root.resolve("other");
-        runInit("--as", OTHER_ASN, "--directory", shared);
-        log.admit(List.of(Admission.load(shared.resolve("admission.json"))));
-        startNode(shared);
-        startNode(nodeDirectory).setPolicy(POLICY).join();
-        stopNodes();
-        if (isRevoked) {
-            log.appendAll(List.of(Commands.revoke(log.getDirectory(), log.getFederationKey(), ASN)))
-                    .join();
-        }
-        saveNetworkBackup();
-        restoreBackup(shared);
-        if (isKeyDamaged) {
-            Files.writeString(shared.resolve("data/host.pem"), "-----BEGIN PRIVATE KEY-----\n!\n");
-        }
+    @ValueSource(strings = {"", " --as 4200000000"})
+    void addedNetworkKeepsItsLimitsAndLeavesTheHostsFiles(String backupOptions) throws IOException {
+        saveBackup(backupOptions);
+        Map<Path, String> expected = readFiles("shared");
 
-        // The second command finds a key that the log does not know yet.
-        for (int count = 0; count < 2; count++) {
-            runCommand(
-                    new MoveCommand((files, identity, networks) -> log.getDirectory()), "--config", getConfig(shared));
-            try (NodeStore store = NodeStore.open(shared.resolve("data"))) {
-                assertThat(store.loadMoveRequests()).containsExactly(OTHER_ASN);
-            }
-        }
+        run(formatRestore("shared"));
+        run("move --config @shared/node.toml --as 4200000000");
+        run(formatRestore("shared") + " --replace");
+
+        expected.remove(Path.of("access.json"));
+        assertThat(readFiles("shared")).containsAllEntriesOf(expected);
+        ProverGroup provers = launchNode("shared").getProvers();
+        waitForState(provers.findProver(ASN), State.READY);
+        waitForState(provers.findProver(OTHER_ASN), State.NO_POLICY);
+        assertThat(provers.findProver(ASN).getBudget().createReport().settings()).isEqualTo(LIMITS);
+        assertThat(provers.findProver(OTHER_ASN).getBudget().createReport().settings())
+                .isEqualTo(BudgetSettings.DEFAULT);
+        assertThat(listHosts(provers.findProver(ASN))).containsExactly(loadFingerprint("shared"));
     }
 
     @Test
-    void moveOfSeveralNetworksChangesNothingWithoutTheLog() throws IOException {
-        Path shared = addToAnotherHost();
-        Map<Path, String> expected = readFiles(shared);
+    void backupOfOneNetworkHasNoHostKeyAndNeverReplacesTheRecoveryKey() throws IOException {
+        Files.move(getPath("first/recovery.key"), getPath("recovery.key"));
+        assertThat(runWithStatus(2, "backup --config @first/node.toml --output @backup --as 4200000000"))
+                .contains("give --recovery-key");
 
-        assertThatThrownBy(() ->
-                        runCommand(new MoveCommand((files, identity, networks) -> null), "--config", getConfig(shared)))
-                .hasMessageContaining("cannot read the log");
-        assertThat(readFiles(shared)).isEqualTo(expected);
+        saveBackup(" --as 4200000000 --recovery-key @recovery.key");
+
+        RestoreSource source = RestoreSource.load(
+                getPath("backup"),
+                () -> Files.readString(getPath("first/backup.passphrase")).strip());
+        assertThat(source.hostKey()).isNull();
+        assertThat(source.files()).isEmpty();
+        assertThat(source.recoveryKeys()).hasSize(1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void rotatingTheHostKeyLeavesADepartedNetwork(boolean isRevoked) throws IOException {
+        saveBackup(" --as 4200000000");
+        run(formatRestore("shared"));
+        run(
+                isRevoked
+                        ? "federation revoke --federation @log/federation.toml 4200000000"
+                        : "move --config @first/node.toml --as 4200000000");
+
+        assertThat(run("move --config @shared/node.toml --recovery-key @first/recovery.key"))
+                .contains("AS4200000000 has left this host", "only host of 1 network");
+
+        ProverGroup provers = launchNode("shared").getProvers();
+        waitForState(provers.findProver(OTHER_ASN), State.NO_POLICY);
+        waitForState(provers.findProver(ASN), isRevoked ? State.NOT_ADMITTED : State.MOVED);
     }
 }

@@ -18,9 +18,8 @@ import org.hopproof.gateway.client.ClientProfile;
 import org.hopproof.net.Address;
 import org.hopproof.net.Identity;
 import org.hopproof.net.PinnedTls;
+import org.hopproof.prover.state.AccessChanges;
 import org.hopproof.prover.store.Access;
-import org.hopproof.prover.store.NodeStore;
-import org.hopproof.prover.store.SecretsRequest;
 import org.junit.jupiter.api.Test;
 
 class HttpAccessTest extends HttpTestBase {
@@ -156,9 +155,8 @@ class HttpAccessTest extends HttpTestBase {
         ApiClient router = fixture.createClient(
                 fixture.server, VERIFIER, fixture.getNetwork(VERIFIER).routerCredential());
         try (BufferedReader routerEvents = router.openLines("events");
-                BufferedReader operatorEvents = fixture.createOperator(VERIFIER).openLines("events");
-                NodeStore store = NodeStore.open(directory)) {
-            store.addRequest(VERIFIER, SecretsRequest.replaceCredential(Access.ROUTER, "replacement"));
+                BufferedReader operatorEvents = fixture.createOperator(VERIFIER).openLines("events")) {
+            fixture.submitChange(VERIFIER, AccessChanges.replaceCredential(Access.ROUTER, "replacement"));
             assertThatThrownBy(routerEvents::readLine)
                     .isInstanceOf(IOException.class)
                     .hasMessageContaining("closed");

@@ -5,8 +5,8 @@ import static org.hopproof.http.api.HttpFixture.VERIFIER;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.net.http.HttpResponse;
-import java.util.List;
 import java.util.Map;
+import org.hopproof.log.client.LogView;
 import org.junit.jupiter.api.Test;
 
 class HttpEnforcementTest extends HttpTestBase {
@@ -52,20 +52,20 @@ class HttpEnforcementTest extends HttpTestBase {
     }
 
     @Test
-    void presentsNoFallbackAsAModeThatWasSet() throws Exception {
-        ApiClient client = fixture.createOperator(VERIFIER);
-        fixture.enforcement.getSettings().markLost(List.of(VERIFIER));
+    void withoutTheLogAReadNeedsTheFlagAndAReleaseWorks() throws Exception {
+        fixture.log.setAvailable(false);
+        fixture.wallOffsetMillis.set(LogView.USABLE_MILLIS);
+
         HttpResponse<String> response = fixture.sendAsOperator("GET", "enforcement", "");
         assertThat(response.statusCode()).isEqualTo(503);
         assertThat(response.body()).contains("--allow-outdated");
-        assertThat(client.get("enforcement?allow_outdated=true", JsonNode.class).toString())
-                .contains("\"may_be_outdated\":true");
-        assertThat(fixture.sendAsOperator("DELETE", "enforcement/limit", "").body())
-                .contains("\"may_be_outdated\":true");
+        assertThat(fixture.sendAsOperator("GET", "enforcement?allow_outdated=true", "").body())
+                .contains("\"mode\":\"enforce\"", "\"may_be_outdated\":true");
+        assertThat(fixture.sendAsOperator("POST", "enforcement/release", "").statusCode())
+                .isEqualTo(200);
 
-        fixture.sendAsOperator("PUT", "enforcement/mode", "{\"mode\": \"enforce\"}");
-        assertThat(client.get("enforcement", JsonNode.class).toString())
-                .contains("\"mode\":\"enforce\"", "\"may_be_outdated\":false");
+        fixture.log.setAvailable(true);
+        assertThat(fixture.sendAsOperator("GET", "enforcement", "").body()).contains("\"may_be_outdated\":false");
     }
 
     private void assertBadRequest(String method, String path, String body, String expectedMessage) throws Exception {

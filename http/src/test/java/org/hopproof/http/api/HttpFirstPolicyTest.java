@@ -1,7 +1,6 @@
 package org.hopproof.http.api;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.hopproof.http.api.HttpFixture.VERIFIER;
 import static org.hopproof.net.Polling.waitUntil;
 
 import java.io.IOException;
@@ -9,22 +8,29 @@ import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.hopproof.core.policy.Policy;
-import org.hopproof.log.directory.Commands;
 import org.hopproof.prover.ProverStatus.State;
+import org.hopproof.prover.state.AccessFile;
 import org.hopproof.prover.store.Access;
+import org.hopproof.prover.store.Provisioning;
+import org.hopproof.prover.store.Provisioning.ProvisionedNetwork;
 import org.junit.jupiter.api.Test;
 
 /** Changes of a network that has no policy. */
 class HttpFirstPolicyTest extends HttpTestBase {
+    private static final int ASN = 64999;
+
+    private String credential;
+
     @Test
     void aConcurrentChangeKeepsTheListsThatItOmits() throws Exception {
-        fixture.log
-                .appendAll(
-                        List.of(Commands.revoke(fixture.log.getDirectory(), fixture.log.getFederationKey(), VERIFIER)))
-                .join();
-        waitForState(State.NOT_ADMITTED);
-        fixture.log.admit(List.of(fixture.getNetwork(VERIFIER).admission()));
-        waitForState(State.NO_POLICY);
+        fixture.close();
+        ProvisionedNetwork network = Provisioning.generateNetwork(ASN);
+        credential = network.operatorCredential();
+        AccessFile.createForHost(List.of(AccessFile.Network.ofNew(network.createRecord(null))))
+                .save(directory.resolve(AccessFile.FILE_NAME));
+        fixture.log.admit(List.of(network.admission()));
+        fixture.startHost();
+        waitUntil(() -> fixture.host.findNode(ASN).getProver().getStatus().state() == State.NO_POLICY);
 
         // The log acknowledges neither change before both have arrived.
         fixture.log.setAvailable(false);
@@ -33,13 +39,10 @@ class HttpFirstPolicyTest extends HttpTestBase {
         fixture.log.setAvailable(true);
         CompletableFuture.allOf(first, second).join();
 
-        assertThat(fixture.createOperator(VERIFIER).getPolicy())
-                .isEqualTo(new Policy(VERIFIER, new int[] {64502}, new int[] {64501}, new int[] {64500}));
+        assertThat(fixture.createClient(fixture.server, ASN, credential).getPolicy())
+                .isEqualTo(new Policy(ASN, new int[] {64502}, new int[] {64501}, new int[] {64500}));
     }
 
-    private void waitForState(State state) {
-        waitUntil(() -> fixture.host.findNode(VERIFIER).getProver().getStatus().state() == state);
-    }
 
     /** Calls the handler directly, so that the change is queued on return. */
     private CompletableFuture<?> patchPolicy(String body) throws IOException {
@@ -50,10 +53,10 @@ class HttpFirstPolicyTest extends HttpTestBase {
                         .orElseThrow();
         return (CompletableFuture<?>) endpoint.handler()
                 .handleRequest(new ApiRequest(
-                        fixture.host.findNode(VERIFIER),
+                        fixture.host.findNode(ASN),
                         Access.OPERATOR,
                         new Query("/policy"),
                         body.getBytes(StandardCharsets.UTF_8),
-                        List.of()));
+                        credential));
     }
 }

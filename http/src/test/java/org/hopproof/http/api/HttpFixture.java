@@ -37,8 +37,9 @@ import org.hopproof.net.Transport;
 import org.hopproof.net.WallClock;
 import org.hopproof.node.Host;
 import org.hopproof.node.HostSettings;
+import org.hopproof.prover.HostFiles;
 import org.hopproof.prover.budget.BudgetSettings;
-import org.hopproof.prover.replication.SharedSettings;
+import org.hopproof.prover.state.Change;
 import org.hopproof.prover.store.Provisioning;
 import org.hopproof.prover.store.Provisioning.ProvisionedNetwork;
 import org.hopproof.router.enforcement.Enforcement;
@@ -105,10 +106,10 @@ final class HttpFixture implements AutoCloseable {
     void launchHost() throws Exception {
         Clock clock = new WallClock(() -> System.currentTimeMillis() + wallOffsetMillis.get());
         host = Host.start(
-                new HostSettings(directory, identity, RelaySettings.LOOPBACK, 1, OPEN_PEERINGS),
+                new HostSettings(HostFiles.of(directory), identity, RelaySettings.LOOPBACK, 1, OPEN_PEERINGS),
                 log,
                 new Environment(clock, Transport.Interceptor.NONE));
-        enforcement = new Enforcement(new SharedSettings(directory, clock), clock);
+        enforcement = new Enforcement(asn -> host.findNode(asn).getProver().getView(), clock);
         leaks = LeakTracker.start(LeakSettings.DEFAULT, host, directory, () -> routers);
         filters = new FilterPublisher(host, leaks, enforcement, asn -> List.of());
         server = startServer(HttpSettings.of(FREE_PORT));
@@ -144,6 +145,10 @@ final class HttpFixture implements AutoCloseable {
                 .filter(network -> network.asn() == asn)
                 .findFirst()
                 .orElseThrow();
+    }
+
+    void submitChange(int asn, Change change) {
+        host.findNode(asn).getProver().submitChange(change).join();
     }
 
     ApiClient createOperator(int asn) {

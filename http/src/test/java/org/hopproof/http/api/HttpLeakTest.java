@@ -23,6 +23,8 @@ import org.hopproof.formats.text.PolicyChange;
 import org.hopproof.formats.text.PolicyList;
 import org.hopproof.leaks.LeakEventLog;
 import org.hopproof.net.Json;
+import org.hopproof.prover.state.AccessChanges;
+import org.hopproof.prover.state.PolicyChanges;
 import org.hopproof.verifier.Verifier;
 import org.hopproof.verifier.VerifierSession;
 import org.junit.jupiter.api.BeforeEach;
@@ -204,22 +206,14 @@ class HttpLeakTest extends HttpTestBase {
     void provesAListedLeakWithItsRoutesTokensWhenOnlySealedAnswersAreAvailable() throws Exception {
         Update route = createRoute("192.0.2.0/24", Role.PROVIDER, LEAKED_PATH);
         for (int index = 0; index < route.pathLength; index++) {
-            fixture.host
-                    .findNode(route.path[index])
-                    .getProver()
-                    .setSealing(true)
-                    .join();
+            fixture.submitChange(route.path[index], PolicyChanges.setSealing(true));
         }
         for (int index = 1; index < route.pathLength; index++) {
             attachToken(route, route.path[index], route.path[index - 1], LinkTokens.EXPORT_MARKER);
             attachToken(route, route.path[index - 1], route.path[index], LinkTokens.IMPORT_MARKER);
         }
         for (int index = 0; index < route.pathLength; index++) {
-            fixture.host
-                    .findNode(route.path[index])
-                    .getBudget()
-                    .setBlocked(VERIFIER, true)
-                    .join();
+            fixture.submitChange(route.path[index], AccessChanges.setBlocked(VERIFIER, true));
         }
         router.accept(session -> session.announce(1, route));
         awaitLeakCount(1);

@@ -7,8 +7,6 @@ import static org.hopproof.http.api.HttpFixture.VERIFIER;
 import static org.hopproof.net.Polling.waitUntil;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -24,7 +22,6 @@ import org.hopproof.core.verdict.Result;
 import org.hopproof.core.verdict.Verdict;
 import org.hopproof.formats.text.PolicyChange;
 import org.hopproof.formats.text.PolicyList;
-import org.hopproof.prover.store.NodeStore;
 import org.hopproof.verifier.VerdictListener;
 import org.hopproof.verifier.Verifier;
 import org.junit.jupiter.api.Test;
@@ -82,21 +79,34 @@ class HttpPolicyTest extends HttpTestBase {
     }
 
     @Test
-    void aNodeWithAnOldDiskSaysSoAndTakesOnlyACompletePolicy() throws Exception {
-        Path storeFile = directory.resolve(NodeStore.FILE_NAME);
-        byte[] oldStore = Files.readAllBytes(storeFile);
-        fixture.createOperator(VERIFIER).changePolicy(new PolicyChange().add(PolicyList.PEERS, 64501));
-        Policy current = fixture.createOperator(VERIFIER).getPolicy();
-        fixture.close();
-        Files.write(storeFile, oldStore);
-        fixture.startHost();
-
+    void aRollbackCommitsAnEarlierVersionAsANewOne() throws Exception {
         ApiClient client = fixture.createOperator(VERIFIER);
-        assertThat(client.getHostStatus().problems()).singleElement().asString().contains("AS64510", "old disk");
-        assertThatThrownBy(() -> client.changePolicy(new PolicyChange().set(PolicyList.PROVIDERS, 64502)))
-                .hasMessageContaining("set providers, peers and customers together");
-        assertThat(client.changePolicy(PolicyChange.replaceAll(current))).isEqualTo(3);
-        assertThat(client.getHostStatus().ready()).isTrue();
+        Policy original = client.getPolicy();
+        client.changePolicy(new PolicyChange().add(PolicyList.PEERS, 64501));
+        client.changePolicy(new PolicyChange().add(PolicyList.CUSTOMERS, 64999));
+        assertThat(client.get("policy/history", JsonNode.class).path("versions"))
+                .map(entry -> entry.path("version") + " " + entry.path("peers") + " " + entry.path("customers"))
+                .containsExactly("3 [64501] [64999]", "2 [64501] []", "1 [] []");
+
+        assertThat(fixture.sendAsOperator("POST", "policy/rollback?version=4", "").body())
+                .contains("no policy version 4");
+        assertThat(fixture.sendAsOperator("POST", "policy/rollback?version=1&expected_version=2", "")
+                        .statusCode())
+                .isEqualTo(409);
+        assertThat(client.post("policy/rollback?version=1&dry_run=true", null, JsonNode.class)
+                        .path("changes"))
+                .hasToString("{\"remove_peers\":[64501],\"remove_customers\":[64999]}");
+        JsonNode report = client.post("policy/rollback?version=1&expected_version=3", null, JsonNode.class);
+
+        assertThat(report.path("version") + " " + report.path("epoch")).isEqualTo("4 3");
+        assertThat(client.getPolicy()).isEqualTo(original);
+    }
+
+    @Test
+    void aPolicyThatWasReadCanBeWrittenBack() throws Exception {
+        String policy = fixture.sendAsOperator("GET", "policy", "").body();
+        assertThat(fixture.sendAsOperator("PUT", "policy?expected_version=1", policy).body())
+                .contains("\"version\":1", "\"changes\":{}");
     }
 
     @Test

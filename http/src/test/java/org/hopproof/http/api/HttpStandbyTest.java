@@ -5,17 +5,16 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.hopproof.net.Polling.waitUntil;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.node.ObjectNode;
-import io.netty.channel.Channel;
 import io.netty.handler.codec.http.HttpMethod;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
-import org.hopproof.core.BadInputException;
 import org.hopproof.core.policy.Policy;
 import org.hopproof.formats.text.PolicyChange;
 import org.hopproof.formats.text.PolicyFile;
@@ -26,272 +25,205 @@ import org.hopproof.leaks.aspa.AspaStatus;
 import org.hopproof.leaks.filter.FilterPublisher;
 import org.hopproof.log.client.InMemoryLog;
 import org.hopproof.log.client.LogClient;
+import org.hopproof.log.client.LogView;
+import org.hopproof.log.client.RegisterClient;
 import org.hopproof.log.directory.Block;
 import org.hopproof.log.directory.Command;
 import org.hopproof.log.directory.Directory;
 import org.hopproof.log.directory.Federation;
 import org.hopproof.log.directory.Outcome;
+import org.hopproof.log.register.RegisterQuery;
+import org.hopproof.log.register.RegisterSync;
+import org.hopproof.log.register.Transaction;
+import org.hopproof.log.register.TransactionOutcome;
 import org.hopproof.net.Address;
 import org.hopproof.net.Clock;
 import org.hopproof.net.Environment;
-import org.hopproof.net.HostRecord;
+import org.hopproof.net.Fingerprint;
 import org.hopproof.net.Identity;
-import org.hopproof.net.TestAddresses;
 import org.hopproof.net.Transport;
 import org.hopproof.net.WallClock;
 import org.hopproof.node.Host;
 import org.hopproof.node.HostSettings;
+import org.hopproof.prover.HostFiles;
 import org.hopproof.prover.Prover;
 import org.hopproof.prover.budget.BudgetSettings;
-import org.hopproof.prover.replication.RejoinFile;
-import org.hopproof.prover.replication.Replicator;
-import org.hopproof.prover.replication.SharedSettings;
+import org.hopproof.prover.state.AccessChanges;
+import org.hopproof.prover.state.AccessFile;
+import org.hopproof.prover.state.Change;
+import org.hopproof.prover.state.EnforcementChanges;
+import org.hopproof.prover.state.HostChanges;
+import org.hopproof.prover.state.WriterKey;
 import org.hopproof.prover.store.Access;
-import org.hopproof.prover.store.NodeStore;
 import org.hopproof.prover.store.Provisioning;
 import org.hopproof.prover.store.Provisioning.ProvisionedNetwork;
-import org.hopproof.prover.store.SecretsRequest;
 import org.hopproof.router.enforcement.Enforcement;
 import org.hopproof.transport.RelaySettings;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Reads from a standby that has missed changes of its committer. */
+/** Two hosts of one network, of which the second lags behind the log. */
+@Timeout(300)
 class HttpStandbyTest {
     private static final int ASN = 64500;
 
     private final InMemoryLog log = new InMemoryLog();
     private ProvisionedNetwork network;
-    private TestHost committer;
+    private TestHost first;
     private TestHost standby;
 
     @BeforeEach
     void startHosts(@TempDir Path directory) throws Exception {
-        committer = new TestHost(directory.resolve("committer"));
+        first = new TestHost(directory.resolve("first"));
         standby = new TestHost(directory.resolve("standby"));
         Policy policy = new Policy(ASN, new int[] {64501}, new int[0], new int[0]);
-        network =
-                Provisioning.provisionHost(committer.directory, List.of(policy)).get(0);
+        network = Provisioning.provisionHost(first.directory, List.of(policy)).get(0);
         log.listAsns(ASN, 64501, 64502, 64503);
         log.admit(List.of(network.admission()));
-        committer.startHost();
-        committer.submitRequest(SecretsRequest.addHosts(List.of(committer.record, standby.record)));
-        RejoinFile.create(standby.identity, standby.record, List.of(committer.record), 1)
-                .save(standby.getRejoinFile());
-        RejoinFile.restoreIfEmpty(
-                standby.getRejoinFile(),
-                standby.directory,
-                standby.directory.resolve("host.pem"),
-                Transport.Interceptor.NONE,
-                null,
-                identity -> standby);
+        first.startHost();
+        first.submitChange(HostChanges.addHost(new WriterKey(standby.identity)));
+        Files.createDirectory(standby.directory);
+        AccessFile.load(first.directory.resolve(AccessFile.FILE_NAME))
+                .withoutFirstRecords(asn -> true)
+                .save(standby.directory.resolve(AccessFile.FILE_NAME));
         standby.startHost();
-        for (TestHost host : List.of(committer, standby)) {
-            waitUntil(() -> host.client.getNetworkStatus().hosts().stream()
-                    .allMatch(other -> other.isReachable() && other.isCurrent()));
-        }
-        committer.blockOutgoingCalls();
+        waitUntil(() -> first.client.getNetworkStatus().hosts().stream()
+                        .filter(NetworkStatus.Host::isBound)
+                        .count()
+                == 2);
     }
 
     @AfterEach
     void stopHosts() throws IOException {
         standby.stopHost();
-        committer.stopHost();
+        first.stopHost();
     }
 
+    /** Each sync of the standby that is in flight during a change has a response from before it. */
     @Test
-    void fetchesEachKindOfMissedChangeBeforeItResponds() throws Exception {
-        committer.changePolicy("add_peers = [64502]");
-        assertSameResponse("policy");
-        committer.changePolicy("add_customers = [64503]");
-        assertSameResponse("policy");
-        committer.changePolicy("remove_customers = [64503]");
-        assertSameResponse("policy/suggestion");
-        saveUnreplicatedCustomers(64503);
-        assertSameResponse("policy");
-        saveUnreplicatedCustomers();
-        assertSameResponse("policy/suggestion");
-        committer.changePolicy("add_providers = [64503]");
-        assertSameResponse("tokens");
-        int epoch = committer.changePolicy("remove_peers = [64502]");
-        assertThat(standby.client
-                        .sendPolicyChange(new PolicyChange(), true)
-                        .path("epoch")
-                        .asInt())
+    void readsEachKindOfChangeAlthoughAnEarlierSyncRespondsLate() throws Exception {
+        assertReadsChange("policy", () -> first.changePolicy("add_peers = [64502]"));
+        assertReadsChange("policy", () -> first.changePolicy("add_customers = [64503]"));
+        assertReadsChange("policy/suggestion", () -> first.changePolicy("remove_customers = [64503]"));
+        assertReadsChange("policy/history", () -> first.changePolicy("add_providers = [64503]"));
+        assertReadsChange("tokens", () -> first.client.post("tokens/rotate", null, JsonNode.class));
+        assertReadsChange("budget", () -> first.submitChange(AccessChanges.setBlocked(64503, true)));
+        assertReadsChange("enforcement", () -> first.submitChange(EnforcementChanges.setMaxUnroutedPrefixes(7)));
+
+        CompletableFuture<Void> delivery = standby.delaySyncResponse();
+        int epoch = first.changePolicy("remove_peers = [64502]");
+        delivery.completeOnTimeout(null, 500, TimeUnit.MILLISECONDS);
+        assertThat(standby.client.sendPolicyChange(new PolicyChange(), true).path("epoch").asInt())
                 .isEqualTo(epoch);
     }
 
-    @Test
-    void ignoresASyncResponseFromBeforeTheRequest() throws Exception {
+    private void assertReadsChange(String path, Callable<?> change) throws Exception {
+        JsonNode before = first.client.get(path, JsonNode.class);
         CompletableFuture<Void> delivery = standby.delaySyncResponse();
-        committer.changePolicy("add_peers = [64502]");
-        committer.client.post("tokens/rotate", null, JsonNode.class);
-        delivery.completeOnTimeout(null, 500, TimeUnit.MILLISECONDS);
-        assertSameResponse("tokens");
+        change.call();
+        delivery.completeOnTimeout(null, 200, TimeUnit.MILLISECONDS);
+        assertThat(standby.client.get(path, JsonNode.class))
+                .isNotEqualTo(before)
+                .isEqualTo(first.client.get(path, JsonNode.class));
     }
 
     @Test
     void catchesUpAfterALongPause() throws Exception {
+        assertReadsChange("policy", () -> {
+            standby.wallOffsetMillis = 35_000;
+            return first.changePolicy("add_peers = [64502]");
+        });
+    }
+
+    @Test
+    void refusesAReadWithACredentialWhoseReplacementItFetches() throws Exception {
+        replaceCredentialBehindStandby();
+        assertRefused(standby.client::getPolicy, 401);
+    }
+
+    @Test
+    void refusesAChangeWithACredentialWhoseReplacementItHasNotSeen() throws Exception {
+        replaceCredentialBehindStandby();
+        assertRefused(() -> standby.client.post("budget/block", Map.of("querier", 64503), JsonNode.class), 401);
+        assertThat(first.getProver().syncNow().join().cached().getBudget().getBlockedQueriersList())
+                .isEmpty();
+    }
+
+    private void replaceCredentialBehindStandby() throws Exception {
         CompletableFuture<Void> delivery = standby.delaySyncResponse();
-        committer.changePolicy("add_peers = [64502]");
-        standby.wallOffsetMillis = 35_000;
+        first.submitChange(AccessChanges.replaceCredential(Access.OPERATOR, "replacement"));
         delivery.completeOnTimeout(null, 500, TimeUnit.MILLISECONDS);
-        assertSameResponse("policy");
     }
 
     @Test
-    void waitsUntilTheProverHasAppliedWhatTheMirrorShows() throws Exception {
-        CompletableFuture<List<Outcome>> append = new CompletableFuture<>();
-        standby.appendResponse = append;
-        standby.host.findNode(ASN).getProver().getBudget().setBlocked(64503, true);
-        waitUntil(() -> standby.hasSentTakeover);
-        committer.changePolicy("add_peers = [64502]");
-        standby.host.getMirror().syncNow().join();
-        String state = standby.client.getNetworkStatus().state();
-
-        append.orTimeout(500, TimeUnit.MILLISECONDS);
-        assertSameResponse("policy");
-        assertThat(state).isEqualTo("catching_up");
-    }
-
-    @Test
-    void refusesACredentialWhoseReplacementItFetches() throws Exception {
-        CompletableFuture<Void> delivery = standby.delaySyncResponse();
-        committer.submitRequest(SecretsRequest.replaceCredential(Access.OPERATOR, "replacement"));
-        delivery.completeOnTimeout(null, 500, TimeUnit.MILLISECONDS);
-        assertRefused(standby.client::getPolicy, 401, 503);
-    }
-
-    @Test
-    void refusesReadsWithoutTheLog() throws Exception {
+    void withoutTheLogReadsNeedTheFlagAndEndWithTheLease() throws Exception {
         standby.delaySyncResponse().completeExceptionally(new IOException("no leader"));
-        committer.changePolicy("add_peers = [64502]");
-        assertReadsRefused();
-    }
+        first.changePolicy("add_peers = [64502]");
 
-    @Test
-    void refusesReadsWithoutTheCopyOfTheLoggedEpoch() throws Exception {
-        standby.blockOutgoingCalls();
-        committer.changePolicy("add_peers = [64502]");
-        assertReadsRefused();
-    }
-
-    @Test
-    void refusesReadsWithoutTheCopyOfAnAcknowledgedChangeOfCustomers() throws Exception {
-        standby.blockOutgoingCalls();
-        committer.changePolicy("add_customers = [64503]");
-        assertReadsRefused();
-    }
-
-    @Test
-    void marksAPolicyThatMayLackCustomersAndRefusesToWriteItBack() throws Exception {
-        committer.isBlocked = false;
-        standby.blockOutgoingCalls();
-        committer.changePolicy("add_customers = [64502]");
-        waitUntil(() -> standby.host.findNode(ASN).getProver().isNeighborListed(64502));
-        // The second change is acknowledged after the standby has the in-sync set that names it again.
-        committer.changePolicy("add_customers = [64502]");
-        ObjectNode policy = standby.client.get("policy", ObjectNode.class);
-        committer.changePolicy("add_customers = [64503]");
-
-        assertThatThrownBy(() -> committer.client.send(HttpMethod.PUT, "policy", policy, JsonNode.class))
-                .isInstanceOf(BadInputException.class)
-                .hasMessageContaining("delete unreachable_hosts");
-        assertThatThrownBy(() -> PolicyFile.parse(PolicyFile.formatResponse(policy), ASN))
-                .hasMessageContaining("delete unreachable_hosts");
-        assertThat(policy.get("unreachable_hosts"))
-                .map(JsonNode::asText)
-                .containsExactly(committer.record.address().toString());
-        assertThat(committer.client.get("policy", JsonNode.class).has("unreachable_hosts"))
-                .isFalse();
-        committer.client.send(HttpMethod.PATCH, "policy", policy.without("customers"), JsonNode.class);
-        assertThat(committer.client.getPolicy().customers()).containsExactly(64502, 64503);
-    }
-
-    /** Leaves {@code customers} on the committer alone, whose link to the standby fails during the change. */
-    private void saveUnreplicatedCustomers(int... customers) {
-        Prover prover = committer.host.findNode(ASN).getProver();
-        committer.isBlocked = false;
-        waitUntil(() -> prover.getHosts().stream().allMatch(host -> host.isReachable() && host.isCurrent()));
-        prover.updatePolicy(policy -> {
-                    committer.blockOutgoingCalls();
-                    return new Policy(ASN, policy.providers(), policy.peers(), customers);
-                })
-                .join();
-        assertThat(prover.isReplicated()).isFalse();
-    }
-
-    @Test
-    void changesOfTheBudgetAndTheTokensSayThatTheyAreNotReplicated() throws Exception {
-        committer.blockOutgoingCalls();
-        for (String path : List.of("budget/reset", "tokens/rotate")) {
-            assertThat(committer.client.post(path, null, JsonNode.class).get("replicated"))
-                    .hasToString("false");
-        }
-    }
-
-    private void assertSameResponse(String path) throws IOException {
-        assertThat(standby.client.get(path, JsonNode.class)).isEqualTo(committer.client.get(path, JsonNode.class));
-    }
-
-    private void assertReadsRefused() {
-        for (String path : List.of("policy", "policy/suggestion", "tokens", "budget")) {
+        List<String> paths = List.of("policy", "policy/history", "tokens", "budget", "enforcement");
+        for (String path : paths) {
             assertRefused(() -> standby.client.get(path, JsonNode.class), 503);
         }
+        assertRefused(() -> standby.client.get("policy/suggestion", JsonNode.class), 503);
         assertRefused(() -> standby.client.sendPolicyChange(new PolicyChange(), true), 503);
+        assertThat(standby.client.get("policy?allow_outdated=true", JsonNode.class).path("peers"))
+                .isEmpty();
+
+        // Another host may have replaced the credential by now.
+        standby.wallOffsetMillis = LogView.USABLE_MILLIS;
+        for (String path : paths) {
+            assertRefused(() -> standby.client.get(path + "?allow_outdated=true", JsonNode.class), 503);
+        }
     }
 
-    private static void assertRefused(ThrowingCallable request, Integer... statusCodes) {
+    @Test
+    void onlyOneOfTwoChangesWithTheSameExpectedVersionApplies() throws Exception {
+        CompletableFuture<Void> delivery = standby.delaySyncResponse();
+        String path = "policy?force=true&expected_version=1";
+        first.client.send(HttpMethod.PATCH, path, Map.of("add_customers", List.of(64502)), JsonNode.class);
+        delivery.completeOnTimeout(null, 500, TimeUnit.MILLISECONDS);
+
+        assertRefused(
+                () -> standby.client.send(HttpMethod.PATCH, path, Map.of("customers", List.of(64503)), JsonNode.class),
+                409);
+        assertThat(first.client.getPolicy().customers()).containsExactly(64502);
+    }
+
+    private static void assertRefused(ThrowingCallable request, int statusCode) {
         assertThatThrownBy(request)
                 .isInstanceOfSatisfying(
-                        ApiException.class, e -> assertThat(e.getStatusCode()).isIn(List.of(statusCodes)));
+                        ApiException.class, e -> assertThat(e.getStatusCode()).isEqualTo(statusCode));
     }
 
     /** A host with its HTTP server and its own connection to the log. */
-    private final class TestHost implements LogClient {
+    private final class TestHost implements LogClient, RegisterClient {
         final Identity identity = Identity.generate();
         final Path directory;
-        final HostRecord record;
         volatile long wallOffsetMillis;
-        volatile CompletableFuture<List<Outcome>> appendResponse;
-        volatile boolean hasSentTakeover;
-        Host host;
         ApiClient client;
-        private final List<Channel> outgoingChannels = new CopyOnWriteArrayList<>();
-        private volatile boolean isBlocked;
+
+        private final RegisterClient registers = log.connect(identity.getFingerprint());
         private volatile CompletableFuture<Void> syncDelivery = CompletableFuture.completedFuture(null);
+        private Host host;
         private HttpServer server;
         private LeakTracker leaks;
         private Enforcement enforcement;
 
-        TestHost(Path directory) throws IOException {
+        TestHost(Path directory) {
             this.directory = directory;
-            record = new HostRecord(TestAddresses.reserveAddress(), identity.getFingerprint());
-        }
-
-        Path getRejoinFile() {
-            return Path.of(directory + "-" + RejoinFile.FILE_NAME);
         }
 
         void startHost() throws Exception {
             Clock clock = new WallClock(() -> System.currentTimeMillis() + wallOffsetMillis);
             host = Host.start(
-                    new HostSettings(directory, identity, RelaySettings.LOOPBACK, 1, BudgetSettings.DEFAULT),
+                    new HostSettings(HostFiles.of(directory), identity, RelaySettings.LOOPBACK, 1, BudgetSettings.DEFAULT),
                     this,
                     new Environment(clock, Transport.Interceptor.NONE));
-            SharedSettings settings = new SharedSettings(directory, clock);
-            Transport.Interceptor interceptor = (target, pipeline) -> {
-                outgoingChannels.add(pipeline.channel());
-                if (isBlocked) {
-                    pipeline.close();
-                }
-            };
-            host.getProvers()
-                    .startReplication(new Replicator.Settings(identity, interceptor, null, getRejoinFile(), settings));
             host.whenReady().get(HttpFixture.TIMEOUT_SECONDS, TimeUnit.SECONDS);
-            enforcement = new Enforcement(settings, clock);
+            enforcement = new Enforcement(asn -> getProver().getView(), clock);
             leaks = LeakTracker.start(LeakSettings.DEFAULT, host, directory, List::of);
             server = HttpServer.start(
                     HttpSettings.of(HttpFixture.FREE_PORT),
@@ -314,27 +246,20 @@ class HttpStandbyTest {
             host.close();
         }
 
+        Prover getProver() {
+            return host.findNode(ASN).getProver();
+        }
+
         int changePolicy(String text) throws IOException {
             return client.changePolicy(PolicyFile.parse(text, ASN));
         }
 
-        void submitRequest(SecretsRequest request) throws Exception {
-            try (NodeStore store = NodeStore.open(directory)) {
-                SecretsRequest.Queued queued = store.addRequest(ASN, request);
-                waitUntil(() -> !store.hasRequest(queued));
-            }
+        Change.Receipt submitChange(Change change) {
+            return getProver().submitChange(change).join();
         }
 
-        /** The host then neither sends nor fetches copies, but still responds to its partner. */
-        void blockOutgoingCalls() {
-            isBlocked = true;
-            outgoingChannels.stream()
-                    .filter(Channel::isOpen)
-                    .forEach(channel -> channel.close().awaitUninterruptibly());
-        }
-
-        /** Returns once the log has responded to a sync. The mirror gets the response when the future completes. */
-        CompletableFuture<Void> delaySyncResponse() throws Exception {
+        /** Returns once the log has responded to a sync. The host gets the response when the future completes. */
+        CompletableFuture<Void> delaySyncResponse() {
             CompletableFuture<Void> delivery = new CompletableFuture<>();
             syncDelivery = delivery;
             waitUntil(() -> delivery.getNumberOfDependents() > 0);
@@ -347,23 +272,33 @@ class HttpStandbyTest {
         }
 
         @Override
+        public RegisterClient getRegisterClient(Fingerprint key) {
+            return this;
+        }
+
+        @Override
+        public CompletableFuture<TransactionOutcome> submit(Transaction transaction) {
+            return registers.submit(transaction);
+        }
+
+        @Override
+        public CompletableFuture<RegisterSync> sync(Directory known, List<RegisterQuery> queries) {
+            return registers.sync(known, queries).thenCompose(response -> syncDelivery.thenApply(unused -> response));
+        }
+
+        @Override
+        public CompletableFuture<Directory> sync(Directory known) {
+            return log.sync(known);
+        }
+
+        @Override
         public CompletableFuture<List<Outcome>> append(List<Command> commands) {
-            if (appendResponse == null
-                    || commands.get(0).operation().getClass().getSimpleName().equals("CheckpointLedger")) {
-                return log.append(commands);
-            }
-            hasSentTakeover = true;
-            return appendResponse;
+            return log.append(commands);
         }
 
         @Override
         public CompletableFuture<List<Block>> readBlocks(long height) {
             return log.readBlocks(height);
-        }
-
-        @Override
-        public CompletableFuture<Directory> sync(Directory known) {
-            return log.sync(known).thenCompose(response -> syncDelivery.thenApply(unused -> response));
         }
 
         @Override
