@@ -6,6 +6,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import org.hopproof.log.directory.Directory;
+import org.hopproof.prover.HostFiles;
+import org.hopproof.prover.state.AccessFile;
 import org.hopproof.prover.state.proto.NetworkState;
 import org.hopproof.prover.state.proto.Writer;
 
@@ -13,10 +15,13 @@ import org.hopproof.prover.state.proto.Writer;
 final class RecordWarnings {
     private RecordWarnings() {}
 
-    /** @param recoveryKeyFile where {@code init} writes the recovery key */
-    static List<String> findWarnings(NetworkState state, Directory directory, Path recoveryKeyFile) {
+    
+    static List<String> findWarnings(NetworkState state, Directory directory, HostFiles files) {
+        Path recoveryKeyFile = files.keyDirectory().resolve(AccessFile.RECOVERY_KEY_NAME);
         List<String> warnings = new ArrayList<>();
-        if (state.getWritersList().stream().noneMatch(writer -> writer.getRole() == Writer.Role.RECOVERY)) {
+        // A host without a configuration file, such as a lab's, keeps all in one directory and takes no such command.
+        if (!files.keyDirectory().equals(files.dataDirectory())
+                && state.getWritersList().stream().noneMatch(writer -> writer.getRole() == Writer.Role.RECOVERY)) {
             warnings.add("the network has no recovery key; run 'hopproof recovery-key create'");
         } else if (Files.exists(recoveryKeyFile)) {
             warnings.add("the recovery key is on this machine; move " + recoveryKeyFile + " to a safe place off it");

@@ -18,7 +18,6 @@ import org.hopproof.node.Node;
 import org.hopproof.prover.CommittedPolicy;
 import org.hopproof.prover.Prover;
 import org.hopproof.prover.ProverStatus;
-import org.hopproof.prover.state.AccessFile;
 import org.hopproof.prover.state.StateView;
 import org.hopproof.prover.state.proto.NetworkState;
 import org.hopproof.prover.store.Access;
@@ -152,7 +151,7 @@ record StatusEndpoints(
         if (state != null && request.getAccess() == Access.OPERATOR) {
             warnings.addAll(node.getProver().listWarnings());
             warnings.addAll(RecordWarnings.findWarnings(
-                    state, directory, host.getProvers().getFiles().keyDirectory().resolve(AccessFile.RECOVERY_KEY_NAME)));
+                    state, directory, host.getProvers().getFiles()));
         }
         if (state != null && request.getAccess() == Access.OPERATOR && state.getIsClaimSuspended()) {
             warnings.add("the commitment does not exclude providers outside the directory, so an unlisted ASN can"

@@ -95,7 +95,8 @@ class HttpStatusTest extends HttpTestBase {
         fixture.wallOffsetMillis.set(60_000);
         waitUntil(() -> fixture.send("GET", "/health", null, "").statusCode(), status -> status == 503);
 
-        assertThat(fixture.sendAsOperator("GET", "policy", "").body()).contains("64502");
+        assertThat(fixture.sendAsOperator("GET", "policy", "").statusCode()).isEqualTo(503);
+        assertThat(fixture.sendAsOperator("GET", "policy?allow_outdated=true", "").body()).contains("64502");
     }
 
     @Test

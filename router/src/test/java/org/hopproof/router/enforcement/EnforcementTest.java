@@ -117,7 +117,7 @@ class EnforcementTest {
         }
 
         @Override
-        public CompletableFuture<Map<Integer, RejectedRoute>> findRejectedRoutes(List<Update> leaks) {
+        public CompletableFuture<Map<Integer, RejectedRoute>> findRejectedRoutes(String session, List<Update> leaks) {
             throw new UnsupportedOperationException();
         }
 
@@ -127,7 +127,7 @@ class EnforcementTest {
         }
 
         @Override
-        public RouterEnforcement getStatus() {
+        public List<RouterEnforcement> listStatuses() {
             throw new UnsupportedOperationException();
         }
 
