@@ -19,9 +19,7 @@ final class RecordWarnings {
     static List<String> findWarnings(NetworkState state, Directory directory, HostFiles files) {
         Path recoveryKeyFile = files.keyDirectory().resolve(AccessFile.RECOVERY_KEY_NAME);
         List<String> warnings = new ArrayList<>();
-        // A host without a configuration file, such as a lab's, keeps all in one directory and takes no such command.
-        if (!files.keyDirectory().equals(files.dataDirectory())
-                && state.getWritersList().stream().noneMatch(writer -> writer.getRole() == Writer.Role.RECOVERY)) {
+        if (state.getWritersList().stream().noneMatch(writer -> writer.getRole() == Writer.Role.RECOVERY)) {
             warnings.add("the network has no recovery key; run 'hopproof recovery-key create'");
         } else if (Files.exists(recoveryKeyFile)) {
             warnings.add("the recovery key is on this machine; move " + recoveryKeyFile + " to a safe place off it");

@@ -40,6 +40,8 @@ import org.hopproof.node.HostSettings;
 import org.hopproof.prover.HostFiles;
 import org.hopproof.prover.budget.BudgetSettings;
 import org.hopproof.prover.state.Change;
+import org.hopproof.prover.state.HostChanges;
+import org.hopproof.prover.state.WriterKey;
 import org.hopproof.prover.store.Provisioning;
 import org.hopproof.prover.store.Provisioning.ProvisionedNetwork;
 import org.hopproof.router.enforcement.Enforcement;
@@ -95,6 +97,8 @@ final class HttpFixture implements AutoCloseable {
         log.listAsns(64500, 64501, 64502, LEAKER, VERIFIER, 64998, 64999);
         log.admit(networks.stream().map(ProvisionedNetwork::admission).toList());
         startHost();
+        Change addition = HostChanges.setRecoveryKey(new WriterKey(Identity.generate()));
+        networks.forEach(network -> submitChange(network.asn(), addition));
     }
 
     void startHost() throws Exception {
