@@ -6,6 +6,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import org.hopproof.log.directory.Directory;
+import org.hopproof.prover.HostFiles;
+import org.hopproof.prover.state.AccessFile;
 import org.hopproof.prover.state.proto.NetworkState;
 import org.hopproof.prover.state.proto.Writer;
 
@@ -13,8 +15,9 @@ import org.hopproof.prover.state.proto.Writer;
 final class RecordWarnings {
     private RecordWarnings() {}
 
-    /** @param recoveryKeyFile where {@code init} writes the recovery key */
-    static List<String> findWarnings(NetworkState state, Directory directory, Path recoveryKeyFile) {
+    
+    static List<String> findWarnings(NetworkState state, Directory directory, HostFiles files) {
+        Path recoveryKeyFile = files.keyDirectory().resolve(AccessFile.RECOVERY_KEY_NAME);
         List<String> warnings = new ArrayList<>();
         if (state.getWritersList().stream().noneMatch(writer -> writer.getRole() == Writer.Role.RECOVERY)) {
             warnings.add("the network has no recovery key; run 'hopproof recovery-key create'");

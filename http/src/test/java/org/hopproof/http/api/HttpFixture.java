@@ -37,8 +37,11 @@ import org.hopproof.net.Transport;
 import org.hopproof.net.WallClock;
 import org.hopproof.node.Host;
 import org.hopproof.node.HostSettings;
+import org.hopproof.prover.HostFiles;
 import org.hopproof.prover.budget.BudgetSettings;
-import org.hopproof.prover.replication.SharedSettings;
+import org.hopproof.prover.state.Change;
+import org.hopproof.prover.state.HostChanges;
+import org.hopproof.prover.state.WriterKey;
 import org.hopproof.prover.store.Provisioning;
 import org.hopproof.prover.store.Provisioning.ProvisionedNetwork;
 import org.hopproof.router.enforcement.Enforcement;
@@ -94,6 +97,8 @@ final class HttpFixture implements AutoCloseable {
         log.listAsns(64500, 64501, 64502, LEAKER, VERIFIER, 64998, 64999);
         log.admit(networks.stream().map(ProvisionedNetwork::admission).toList());
         startHost();
+        Change addition = HostChanges.setRecoveryKey(new WriterKey(Identity.generate()));
+        networks.forEach(network -> submitChange(network.asn(), addition));
     }
 
     void startHost() throws Exception {
@@ -105,10 +110,10 @@ final class HttpFixture implements AutoCloseable {
     void launchHost() throws Exception {
         Clock clock = new WallClock(() -> System.currentTimeMillis() + wallOffsetMillis.get());
         host = Host.start(
-                new HostSettings(directory, identity, RelaySettings.LOOPBACK, 1, OPEN_PEERINGS),
+                new HostSettings(HostFiles.of(directory), identity, RelaySettings.LOOPBACK, 1, OPEN_PEERINGS),
                 log,
                 new Environment(clock, Transport.Interceptor.NONE));
-        enforcement = new Enforcement(new SharedSettings(directory, clock), clock);
+        enforcement = new Enforcement(asn -> host.findNode(asn).getProver().getView(), clock);
         leaks = LeakTracker.start(LeakSettings.DEFAULT, host, directory, () -> routers);
         filters = new FilterPublisher(host, leaks, enforcement, asn -> List.of());
         server = startServer(HttpSettings.of(FREE_PORT));
@@ -144,6 +149,10 @@ final class HttpFixture implements AutoCloseable {
                 .filter(network -> network.asn() == asn)
                 .findFirst()
                 .orElseThrow();
+    }
+
+    void submitChange(int asn, Change change) {
+        host.findNode(asn).getProver().submitChange(change).join();
     }
 
     ApiClient createOperator(int asn) {
