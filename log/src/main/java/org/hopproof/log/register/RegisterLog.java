@@ -57,7 +57,9 @@ public final class RegisterLog {
     public RegisterSync sync(Fingerprint reader, List<RegisterQuery> queries) {
         Map<Integer, RegisterRead> changes = new HashMap<>();
         for (RegisterQuery query : queries) {
-            RegisterRead read = state.readRegister(reader, query, register -> ciphertexts.get(register.hash()));
+            // A reader that has a lost ciphertext is told too, so that it writes the record again.
+            RegisterQuery effective = ciphertexts.containsKey(query.knownHash()) ? query : new RegisterQuery(query.asn(), null);
+            RegisterRead read = state.readRegister(reader, effective, register -> ciphertexts.get(register.hash()));
             if (read != null) {
                 changes.put(query.asn(), read);
             }

@@ -28,13 +28,17 @@ public final class Ledgers {
 
     private Ledgers() {}
 
-    /** Charges {@code querier} for {@code subject}, unless that has become free since the question. */
-    public static Change chargeSubject(int querier, int subject) {
+    /**
+     * Charges {@code querier} for {@code subject}, unless that has become free since the question.
+     *
+     * @param admittedLimits those at the question. They set the price if the budget has been closed since
+     */
+    public static Change chargeSubject(int querier, int subject, BudgetSettings admittedLimits) {
         return Change.of(Change.Kind.CHARGE, (state, context) -> {
             if (isFree(state, subject)) {
                 return state;
             }
-            BudgetSettings limits = States.getLimits(state);
+            BudgetSettings limits = States.getLimits(state).guessLimit() == 0 ? admittedLimits : States.getLimits(state);
             long nowMillis = state.getLedger().getClockMillis();
             Map<Integer, Long> refillEnds = mapRefillEnds(state.getLedger());
             for (int bucket : new int[] {ALL_QUERIERS, querier}) {

@@ -59,6 +59,7 @@ final class RecordTracker {
 
     private LogView logView;
     private boolean isDenied;
+    private boolean isCiphertextLost;
     private boolean isStatusCurrent;
 
     /** {@link #cached}, or the first record of a network that has none. */
@@ -119,8 +120,11 @@ final class RecordTracker {
         isDenied = read instanceof RegisterRead.Denied;
         if (read instanceof RegisterRead.Present present) {
             knownHash = present.hash();
+            isCiphertextLost = false;
             register = decodeRegister(present.hash(), present.ciphertext());
             adoptRecord(present.ciphertext());
+        } else if (read instanceof RegisterRead.Unreadable lost && register.record != null && lost.hash().equals(register.hash)) {
+            isCiphertextLost = true;
         } else if (read instanceof RegisterRead.Unreadable lost) {
             knownHash = null;
             register = new Register(lost.hash(), null, StateStatus.UNREADABLE, "the replica has lost the record");
@@ -219,6 +223,11 @@ final class RecordTracker {
     /** Returns whether the cached record is the log's. */
     boolean isCacheLogged() {
         return cached != null && cached == register.record;
+    }
+
+    /** Returns whether a replica has lost the record that this host has read. A host without it then needs a new write. */
+    boolean isCiphertextLost() {
+        return isCiphertextLost;
     }
 
     /** Returns whether the last sync has shown the log's record, or that there is none. */

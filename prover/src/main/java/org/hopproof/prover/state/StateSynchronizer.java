@@ -94,7 +94,7 @@ public final class StateSynchronizer {
                         .setConfiguredLimits(States.toLimits(limits))
                         .build();
         author = new WriteDraft.Author(
-                writer, origin, cipher, new CommandPlanner(epochs, limits == null ? null : fingerprint), ownEntry);
+                writer, origin, cipher, new CommandPlanner(epochs, limits == null ? null : fingerprint), ownEntry, writer.random().nextInt());
         tracker = new RecordTracker(writer, origin, cipher, epochs, cached);
         queue = new ChangeQueue(origin.asn());
         epochTimer = new EpochTimer(writer.clock(), writer.random());
@@ -159,7 +159,7 @@ public final class StateSynchronizer {
         hasDifference = writer.isHost()
                 && content != null
                 && acceptsChanges(status)
-                && (!tracker.isCacheLogged()
+                && (!tracker.isCacheLogged() || tracker.isCiphertextLost()
                         || !content.state.getWritersList().contains(author.ownEntry())
                         || author.planner().hasDifference(content, logView.directory()));
         return tracker.takeUnsavedCiphertext();

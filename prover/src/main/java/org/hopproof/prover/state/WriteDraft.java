@@ -35,13 +35,15 @@ public final class WriteDraft {
      * What all writes of one network at one writer have in common.
      *
      * @param ownEntry how a record must list this host; null for a writer that is no running host
+     * @param runId a random number for the life of this process
      */
     record Author(
             LocalWriter writer,
             NetworkOrigin origin,
             StateCipher cipher,
             CommandPlanner planner,
-            @Nullable Writer ownEntry) {}
+            @Nullable Writer ownEntry,
+            int runId) {}
 
     /**
      * What one sync has shown.
@@ -118,7 +120,7 @@ public final class WriteDraft {
                 author.planner.planCommands(state, duties.isEpochDue, duties.hasRotationPropagated, context);
         long writerName = WriteIds.selectWriterName(writer, state);
         NetworkState next = StateCipher.assignPaddedLength(
-                WriteIds.addWrite(plan.state(), writerName, writer.random().nextLong()),
+                WriteIds.addWrite(plan.state(), writerName, author.ownEntry == null ? null : author.runId, writer.random().nextLong()),
                 base.logged == null ? 0 : base.logged.state.getPaddedLength());
         Map<Request, Change.Receipt> receipts = new LinkedHashMap<>();
         versions.forEach((request, version) -> receipts.put(

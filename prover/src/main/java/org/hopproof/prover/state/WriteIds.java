@@ -5,20 +5,40 @@ import java.util.Map;
 import java.util.TreeMap;
 import org.hopproof.prover.state.proto.NetworkState;
 import org.hopproof.prover.state.proto.WriteId;
+import org.hopproof.prover.state.proto.WriteId.Run;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The version vector of a record. It detects that the log has lost a write, and never merges records. The nonce
- * distinguishes two writes of one writer with the same counter, of which at most one commits.
+ * distinguishes two writes of one writer with the same counter, of which at most one commits. A host on an old disk repeats
+ * counters after a rollback, so an id also says which run of the host has used each of the last ones.
  */
 final class WriteIds {
+    /** The runs that an id lists. A lost write goes unnoticed only if its host has written in more later runs. */
+    static final int MAX_RUN_COUNT = 4;
+
     private WriteIds() {}
 
     /** Returns whether {@code later} is {@code earlier}, or follows from it. */
     static boolean includes(NetworkState later, NetworkState earlier) {
-        return earlier.getWriteIdsList().stream().allMatch(id -> {
-            WriteId laterId = getId(later, id.getWriter());
-            return laterId.equals(id) || laterId.getCounter() > id.getCounter();
-        });
+        return earlier.getWriteIdsList().stream().allMatch(id -> includes(getId(later, id.getWriter()), id));
+    }
+
+    private static boolean includes(WriteId later, WriteId earlier) {
+        if (later.getCounter() <= earlier.getCounter()) {
+            return later.getCounter() == earlier.getCounter() && later.getNonce() == earlier.getNonce();
+        }
+        Run laterRun = findRun(later, earlier.getCounter());
+        Run earlierRun = findRun(earlier, earlier.getCounter());
+        return laterRun == null || earlierRun == null || laterRun.getId() == earlierRun.getId();
+    }
+
+    /** Returns the run that has made the write {@code counter}, if {@code id} still lists it. */
+    private static @Nullable Run findRun(WriteId id, long counter) {
+        return id.getRunsList().stream()
+                .filter(run -> run.getFirstCounter() <= counter)
+                .reduce((earlier, later) -> later)
+                .orElse(null);
     }
 
     /**
@@ -40,11 +60,19 @@ final class WriteIds {
                 .orElseGet(() -> WriteId.newBuilder().setWriter(writer).build());
     }
 
-    /** Returns {@code state} as the next write of {@code writer}. */
-    static NetworkState addWrite(NetworkState state, long writer, long nonce) {
+    /** Returns {@code state} as the next write of {@code writer}. {@code runId} is null for a name that is used once. */
+    static NetworkState addWrite(NetworkState state, long writer, @Nullable Integer runId, long nonce) {
         WriteId last = getId(state, writer);
+        WriteId.Builder next = incrementCounter(last).setNonce(nonce);
+        Run lastRun = findRun(last, last.getCounter());
+        if (runId != null && (lastRun == null || lastRun.getId() != runId)) {
+            next.addRuns(Run.newBuilder().setId(runId).setFirstCounter(next.getCounter()));
+        }
+        if (next.getRunsCount() > MAX_RUN_COUNT) {
+            next.removeRuns(0);
+        }
         Map<Long, WriteId> ids = mapByWriter(state);
-        ids.put(last.getWriter(), incrementCounter(last).setNonce(nonce).build());
+        ids.put(writer, next.build());
         return replaceIds(state, ids);
     }
 
@@ -56,10 +84,8 @@ final class WriteIds {
     }
 
     private static WriteId selectIncluding(WriteId first, WriteId second) {
-        if (first.getCounter() != second.getCounter()) {
-            return first.getCounter() > second.getCounter() ? first : second;
-        }
-        return first.equals(second) ? first : incrementCounter(first).build();
+        WriteId later = first.getCounter() >= second.getCounter() ? first : second;
+        return includes(later, first) && includes(later, second) ? later : incrementCounter(later).clearRuns().build();
     }
 
     private static WriteId.Builder incrementCounter(WriteId id) {

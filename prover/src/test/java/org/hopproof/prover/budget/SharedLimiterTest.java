@@ -7,6 +7,7 @@ import static org.hopproof.prover.budget.TestQuestions.askWithToken;
 import java.util.ArrayList;
 import java.util.List;
 import org.hopproof.prover.budget.BudgetReport.Status;
+import org.hopproof.prover.state.AccessChanges;
 import org.hopproof.prover.state.Ledgers;
 import org.hopproof.prover.state.SteppedWriter;
 import org.hopproof.prover.state.TestNetwork;
@@ -110,6 +111,17 @@ class SharedLimiterTest {
         hosts.get(0).runUntilIdle();
         assertThat(hosts.get(0).getState().getLedger().getFreeSubjectsList()).containsExactly(500);
         assertThat(limiters.get(0).getStatus()).isEqualTo(Status.OPEN);
+    }
+
+    @Test
+    void chargeThatIsRecordedAfterTheBudgetWasClosedCountsOnce() {
+        startHosts(2, BudgetSettings.DEFAULT);
+        askQuestion(limiters.get(0), 7, 500, true);
+        hosts.get(1).applyChange(AccessChanges.closeBudget());
+        hosts.get(0).runUntilIdle();
+        hosts.get(0).applyChange(AccessChanges.setLimits(null));
+
+        assertThat(limiters.get(0).createReport(0).spentGuessCount()).isEqualTo(BudgetSettings.GUESSES_PER_CHARGE);
     }
 
     @Test

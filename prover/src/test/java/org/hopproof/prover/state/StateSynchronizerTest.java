@@ -24,6 +24,8 @@ import org.hopproof.prover.state.proto.LookupEntry;
 import org.hopproof.prover.state.proto.NetworkState;
 import org.hopproof.prover.store.Access;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The cases that {@link StateSimulationTest} reaches rarely or does not judge. */
 class StateSynchronizerTest {
@@ -95,6 +97,38 @@ class StateSynchronizerTest {
         assertThat(other.runUntilIdle()).isEqualTo(StateStatus.READY);
         assertThat(host.runUntilIdle()).isEqualTo(StateStatus.READY);
         assertThat(getEpoch()).isEqualTo(2);
+    }
+
+    @Test
+    void hostThatHasALostCiphertextKeepsServingAndWritesItAgain() {
+        SteppedWriter added = new SteppedWriter(network.log, TestNetwork.generateKey(), network.origin, BudgetSettings.DEFAULT);
+        host.applyChange(HostChanges.addHost(added.key));
+        network.log.loseCiphertext(network.log.getState().registers().findRegister(ASN).hash());
+        assertThat(added.runUntilIdle()).isEqualTo(StateStatus.UNREADABLE);
+
+        host.listener = view -> assertThat(view.status()).isEqualTo(StateStatus.READY);
+        host.runUntilIdle();
+        assertThat(added.runUntilIdle()).isEqualTo(StateStatus.READY);
+        assertThat(getEpoch()).isEqualTo(1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, WriteIds.MAX_RUN_COUNT})
+    void writesOfAHostThatHasLostItsDiskDoNotHideItsChangeThatTheLogHasLost(int restartCount) {
+        SteppedWriter other = network.addHost(BudgetSettings.DEFAULT);
+        LogState earlier = network.log.getState();
+        host.applyChange(addCustomer(20));
+        other.runUntilIdle();
+        network.log.rollBack(earlier);
+        for (int restart = 0; restart < restartCount; restart++) {
+            SteppedWriter restarted = new SteppedWriter(network.log, host.key, network.origin, BudgetSettings.DEFAULT);
+            restarted.applyChange(addCustomer(30 + restart));
+            restarted.applyChange(addCustomer(40 + restart));
+        }
+
+        assertThat(other.runUntilIdle()).isEqualTo(StateStatus.CONFLICT);
+        other.applyChange(Change.resolveConflict(true));
+        assertThat(States.getPolicy(other.getState()).customers()).containsExactly(10, 20);
     }
 
     @Test

@@ -1,7 +1,7 @@
 package org.hopproof.prover.state;
 
+import java.security.SecureRandom;
 import java.util.List;
-import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -36,7 +36,7 @@ public final class SteppedWriter implements Clock {
                 limits,
                 HashScheme.CURRENT,
                 this,
-                new Random(key.getFingerprint().hashCode()));
+                new SecureRandom());
         synchronizer = new StateSynchronizer(writer, origin, null, newView -> {
             view = newView;
             listener.accept(newView);
