@@ -21,7 +21,7 @@ class StoredPolicyCommandTest extends MemberTestBase {
         assertStoredPolicy(changed);
     }
 
-    private void assertStoredPolicy(Policy expected) {
+    private void assertStoredPolicy(Policy expected) throws IOException {
         String text = run("policy show-stored --config @first/node.toml");
         assertThat(text).startsWith("# This policy MAY BE OUTDATED");
         assertThat(PolicyFile.parse(text, ASN).apply(new Policy(ASN, new int[0], new int[0], new int[0])))
