@@ -82,7 +82,7 @@ final class ChangeOptions {
         String outcome = isPreview
                 ? (isDryRun ? "dry run against" : "refused at")
                 : report.path("changes").isEmpty() ? "unchanged at" : "acknowledged at";
-        output.println("AS" + report.path("asn") + ": " + outcome + " epoch " + report.path("epoch") + ", version " + report.path("version"));
+        output.println("AS" + report.path("asn") + ": " + outcome + " epoch " + report.path("epoch"));
         for (PolicyList list : PolicyList.values()) {
             output.println(formatList(report, list.getFieldName()));
         }
