@@ -20,6 +20,6 @@ class Release020CompatibilityTest extends ReleaseCompatibilityTestBase {
     @Test
     void theStandbyServesItsStoredPolicy() throws IOException {
         assertThat(waitForResponse("as64502-standby", 64502, "GET", "policy", "", body -> true))
-                .contains("\"providers\":[64501,64510]", "\"epoch\":2");
+                .contains("\"providers\":[64501,64510]", "\"epoch\":3");
     }
 }

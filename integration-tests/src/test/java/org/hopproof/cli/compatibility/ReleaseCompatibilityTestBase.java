@@ -25,7 +25,8 @@ import org.junit.jupiter.api.io.TempDir;
 
 /**
  * The stored data and the documented clients of an earlier release against this build. AS64502 is a customer of AS64501 and
- * of the verifier AS64510. AS64501 starts from its backup, the others from their data directories.
+ * of the verifier AS64510. AS64501 starts from its backup, the others from their data directories. AS64502 has stored epoch 2,
+ * and its import commits the next in the present format.
  */
 @Timeout(300)
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
@@ -112,10 +113,10 @@ abstract class ReleaseCompatibilityTestBase {
     }
 
     @Test
-    void policiesKeepTheirListsAndEpochs() throws IOException {
+    void policiesKeepTheirListsAndContinueTheirEpochs() throws IOException {
         JsonNode stored = requestJson(64502, "GET", "policy", "");
         assertThat(stored.path("providers")).hasToString("[64501,64510]");
-        assertThat(stored.path("epoch").asInt()).isEqualTo(2);
+        assertThat(stored.path("epoch").asInt()).isEqualTo(3);
         assertThat(requestJson(64501, "GET", "policy", "").path("customers")).hasToString("[64502]");
     }
 
@@ -149,7 +150,7 @@ abstract class ReleaseCompatibilityTestBase {
         assertThat(leak.path("verdict").asText()).isEqualTo("invalid");
         assertThat(leak.path("leaker").asInt()).isEqualTo(64502);
         assertThat(leak.path("leak_hop").asInt()).isEqualTo(1);
-        assertThat(leak.at("/hops/0/citations/1")).hasToString("{\"asn\":64502,\"epoch\":2,\"answer\":\"provider\"}");
+        assertThat(leak.at("/hops/0/citations/1")).hasToString("{\"asn\":64502,\"epoch\":3,\"answer\":\"provider\"}");
         String batch = "{\"as_path\": [64502]}\n{\"as_path\": [0]}\n";
         assertThat(waitForResponse(64510, "POST", "batch", batch, ReleaseCompatibilityTestBase::isDecided)
                         .lines())
@@ -164,9 +165,9 @@ abstract class ReleaseCompatibilityTestBase {
     void aStreamClientWatchesARouteThatAnHttpClientSeesAndChanges() throws Exception {
         String update = "00 00 04 18 00000000 0002 0000 c0000200 0000fbf6 0000fbf5";
         String route = "0000000000000007";
-        // Invalid, route_leak, leak_proven from version 2; a down hop in which AS64502 cites epoch 2, then an up hop.
+        // Invalid, route_leak, leak_proven from version 2; a down hop in which AS64502 cites epoch 3, then an up hop.
         String leak = "010101" + (streamVersion == 1 ? "00" : "04") + "0002" + "0000fbf50000fbf60000fbfe"
-                + "26.{8}00000002" + "18.{16}";
+                + "26.{8}00000003" + "18.{16}";
         try (DocumentedStreamClient client =
                 new DocumentedStreamClient(readProfile("as64510", "router"), streamVersion)) {
             assertThat(client.readFrame()).isEqualTo("81" + "48505253" + "%04x".formatted(streamVersion));
