@@ -306,6 +306,8 @@ final class HostRestore {
                 && !records.keySet().containsAll(source.getAsns())
                 && !OldData.hasBackup(dataDirectory, oldBackup)) {
             OldData.addBackup(dataDirectory, oldBackup);
+            warnings.add("The node imports the backup's state. Check the customers with 'hopproof policy show', since"
+                    + " the log of an earlier version does not show their changes.");
         }
         if (hasSavedHostKey() && !source.cachedRecords().isEmpty()) {
             try (StateCache cache = StateCache.open(dataDirectory, Clock.SYSTEM)) {

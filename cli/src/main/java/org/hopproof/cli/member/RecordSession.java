@@ -100,9 +100,10 @@ final class RecordSession implements Closeable {
                     cache,
                     new ViewCollector(),
                     ForkJoinPool.commonPool());
+            CompletableFuture<?> firstSync = driver.syncNow();
             driver.start();
             resources.push(driver::close);
-            syncRecords();
+            waitForSync(firstSync);
         } catch (IOException | RuntimeException e) {
             close();
             throw e;
@@ -190,8 +191,12 @@ final class RecordSession implements Closeable {
 
     /** Fails if the log is unavailable. A refusal of the key becomes the networks' status. */
     void syncRecords() throws IOException {
+        waitForSync(driver.syncNow());
+    }
+
+    private static void waitForSync(CompletableFuture<?> sync) throws IOException {
         try {
-            driver.syncNow().join();
+            sync.join();
         } catch (CompletionException e) {
             RpcException failure = RpcException.from(e);
             if (failure.getCode() != RpcException.Code.DENIED) {

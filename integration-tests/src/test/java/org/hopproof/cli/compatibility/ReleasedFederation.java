@@ -69,6 +69,15 @@ final class ReleasedFederation {
         return output;
     }
 
+    void stopDaemon(String name) throws InterruptedException {
+        daemons.remove(name).destroyForcibly().waitFor();
+    }
+
+    /** Returns the output of a command, whatever its exit status. */
+    String tryCommand(String arguments) throws IOException {
+        return new String(prepareCommand(arguments).start().getInputStream().readAllBytes(), UTF_8);
+    }
+
     void stopDaemons() throws IOException, InterruptedException {
         for (Process daemon : daemons.values()) {
             daemon.destroyForcibly().waitFor();

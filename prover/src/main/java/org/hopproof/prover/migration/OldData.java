@@ -29,7 +29,7 @@ public final class OldData {
                 || Files.exists(dataDirectory.resolve(BACKUP_DIRECTORY));
     }
 
-    /** Returns the import of each network. A restored backup overrides the host's own files, and earlier backups. */
+    /** Returns the import of each network. A restored backup overrides the host's own files, and earlier backups, except for newer ledgers. */
     public static List<NetworkImport> listImports(Path dataDirectory, Fingerprint localHost, BudgetSettings limits)
             throws IOException {
         List<OldHost> hosts = new ArrayList<>();
@@ -37,7 +37,9 @@ public final class OldData {
             hosts.add(OldHost.load(dataDirectory, localHost));
         }
         for (BackupFile backup : loadBackups(dataDirectory)) {
-            hosts.add(OldBackup.decode(backup).host());
+            OldHost restored = OldBackup.decode(backup).host();
+            hosts.forEach(restored::addLedgersOf);
+            hosts.add(restored);
         }
         Map<Integer, NetworkImport> imports = new TreeMap<>(Integer::compareUnsigned);
         hosts.forEach(

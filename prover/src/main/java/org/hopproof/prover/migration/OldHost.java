@@ -75,6 +75,11 @@ public final class OldHost {
         });
     }
 
+    /** Lets the import choose the newest ledger of either source. Only {@link OldData} calls it, before any import exists. */
+    void addLedgersOf(OldHost other) {
+        other.ledgersByHost.forEach((host, ledgers) -> ledgers.forEach(ledger -> addLedger(host, ledger)));
+    }
+
     private void addLedger(@Nullable Fingerprint host, @Nullable OldLedger ledger) {
         if (host != null && ledger != null) {
             ledgersByHost.computeIfAbsent(host, key -> new ArrayList<>()).add(ledger);
