@@ -11,6 +11,7 @@ import java.util.stream.Collectors;
 import org.hopproof.cli.member.ReportOptions;
 import org.hopproof.core.BadInputException;
 import org.hopproof.core.path.Asn;
+import org.hopproof.core.proof.TreeShape;
 import org.hopproof.log.client.RemoteLogClient;
 import org.hopproof.log.directory.Admission;
 import org.hopproof.log.directory.Commands;
@@ -31,7 +32,8 @@ import picocli.CommandLine.Parameters;
 /** The federation operator's commands. */
 @Command(
         name = "federation",
-        description = "Creates a federation, lists ASNs and relays, and admits and revokes members.")
+        description = "Creates a federation, lists ASNs and relays, and admits and revokes members.",
+        subcommands = ShapeCommand.class)
 public final class FederationCommand {
     private record Created(String federation, String key) {}
 
@@ -81,6 +83,7 @@ public final class FederationCommand {
             int listedCount,
             int memberCount,
             int hostCount,
+            int shape,
             String head,
             List<HostRecord> replicas,
             List<Relay> relays) {
@@ -89,6 +92,7 @@ public final class FederationCommand {
                     directory.getSize(),
                     directory.getMemberCount(),
                     directory.getHostCount(),
+                    directory.getCurrentShape().getNumber(),
                     directory.getHead().toString(),
                     directory.getFederation().replicas(),
                     Relay.listAll(directory));
@@ -107,6 +111,7 @@ public final class FederationCommand {
             @Nullable Host host,
             List<Host> hosts,
             int epoch,
+            @Nullable Integer shape,
             int leafCount,
             String root) {}
 
@@ -283,6 +288,7 @@ public final class FederationCommand {
             throw new BadInputException(Asn.format(asn) + " is not listed");
         }
         List<Host> hosts = Host.listAll(directory, index);
+        TreeShape shape = directory.findRootShape(index);
         Network network = new Network(
                 Asn.toLong(asn),
                 index,
@@ -291,6 +297,7 @@ public final class FederationCommand {
                 hosts.stream().filter(Host::committer).findFirst().orElse(null),
                 hosts,
                 directory.getRoot(index).length == 0 ? 0 : directory.getLastEpoch(index),
+                shape == null ? null : shape.getNumber(),
                 directory.getLeafCount(index),
                 HexFormat.of().formatHex(directory.getRoot(index)));
         report.printReport(
@@ -308,7 +315,10 @@ public final class FederationCommand {
                                         + (network.epoch() == 0
                                                 ? "none yet"
                                                 : "epoch " + network.epoch() + ", " + network.leafCount()
-                                                        + " leaves, root " + network.root())));
+                                                        + " leaves, root " + network.root()
+                                                        + (shape == null
+                                                                ? "; of format 1, which proves nothing until the member has upgraded"
+                                                                : ", shape " + shape.getNumber()))));
     }
 
     private static void printChange(ReportOptions report, Directory directory, String change) {

@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletionException;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.hopproof.cli.audit.AuditCommand;
 import org.hopproof.core.BadInputException;
@@ -197,6 +198,40 @@ class LogCommandsTest {
         assertThat(runCommand(new AuditCommand(), "--log", root.resolve("log.export"), "--federation", federation)
                         .get("head"))
                 .isEqualTo(export.get("head"));
+    }
+
+    @Test
+    void operatorDerivesAShapeFromLinksOrRoutes() throws Exception {
+        createFederation();
+        Path federation = root.resolve("federation.toml");
+        Path links = root.resolve("as-rel.txt");
+        Path routes = root.resolve("routes.txt");
+        // AS1 to AS200 each have two customers.
+        Files.write(
+                links,
+                IntStream.range(0, 400)
+                        .mapToObj(index -> (1 + index / 2) + "|" + (1000 + index) + "|-1")
+                        .toList());
+        Files.write(
+                routes,
+                IntStream.range(0, 400)
+                        .mapToObj(index -> (1 + index / 2) + " " + (1000 + index))
+                        .toList());
+        Object[] fromLinks = {"shape", "--federation", federation, "--as-rel", links};
+
+        assertThatThrownBy(() -> runCommand(new FederationCommand(), fromLinks))
+                .hasMessageContaining("shows 0 among 0");
+        runCommand(new FederationCommand(), "list-asns", "--federation", federation, "1-1399");
+        assertThatThrownBy(() -> runCommand(new FederationCommand(), "shape", "--federation", federation, links))
+                .hasMessageContainingAll("line 1", "needs --as-rel");
+        JsonNode report = runCommand(new FederationCommand(), fromLinks);
+
+        assertThat(report.get("ranked_count").asInt()).isEqualTo(128);
+        assertThat(runCommand(new FederationCommand(), "shape", "--federation", federation, routes))
+                .isEqualTo(report);
+        assertThat(runCommand(new FederationCommand(), "show", "--federation", federation)
+                        .get("shape"))
+                .isEqualTo(report.get("shape"));
     }
 
     @Test
