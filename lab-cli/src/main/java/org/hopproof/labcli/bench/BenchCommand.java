@@ -27,6 +27,7 @@ import picocli.CommandLine.Spec;
             FaultsCommand.class,
             HostOverloadCommand.class,
             LogBenchCommand.class,
+            LogHostsCommand.class,
             LogLoadBenchCommand.class,
             RelaysCommand.class
         })

@@ -1,5 +1,6 @@
 package org.hopproof.lab.bench.relays;
 
+import org.hopproof.lab.bench.WorkerProcesses;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.netty.channel.EventLoop;
@@ -85,19 +86,7 @@ public final class EndpointWorker {
     }
 
     public static void main(String[] arguments) {
-        try {
-            EndpointWorker worker = new EndpointWorker(Json.MAPPER.readValue(arguments[0], Assignment.class));
-            BufferedReader input = new BufferedReader(new InputStreamReader(System.in, UTF_8));
-            for (String line = input.readLine(); line != null; line = input.readLine()) {
-                System.out.println(Json.MAPPER
-                        .valueToTree(worker.runStep(Json.MAPPER.readValue(line, Request.class)))
-                        .toString());
-            }
-            System.exit(0);
-        } catch (IOException | RuntimeException e) {
-            LoggerFactory.getLogger(EndpointWorker.class).error("exiting", e);
-            System.exit(1);
-        }
+        WorkerProcesses.serveRequests(arguments[0], Assignment.class, Request.class, assignment -> new EndpointWorker(assignment)::runStep);
     }
 
     private StepResult runStep(Request request) throws IOException {

@@ -11,15 +11,15 @@ import org.hopproof.lab.topology.Topology;
  * The networks of a relay benchmark. The simulated ones have the ASNs from {@link #ROOT_ASN} on and form a tree in
  * which each has one provider. The real host's network is a customer of the root.
  */
-final class Hierarchy {
+public final class Hierarchy {
     static final int VERIFIER_ASN = 1;
-    static final int ROOT_ASN = 100_000;
+    public static final int ROOT_ASN = 100_000;
     private static final int CUSTOMERS_PER_PROVIDER = 16;
 
     private Hierarchy() {}
 
     /** Lists {@code listedCount} ASNs beside the verifier, which is the only member until the workers admit theirs. */
-    static Topology createTopology(int listedCount) {
+    public static Topology createTopology(int listedCount) {
         int[] none = {};
         return new Topology(
                 List.of(new Policy(VERIFIER_ASN, new int[] {ROOT_ASN}, none, none)),

@@ -1,5 +1,6 @@
 package org.hopproof.lab.bench.relays;
 
+import org.hopproof.lab.bench.WorkerProcesses;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.BufferedWriter;
@@ -20,16 +21,16 @@ final class WorkerPool implements AutoCloseable {
     static final int MAX_HOSTS_PER_WORKER = 5_000;
 
     private static final int MIN_HOSTS_PER_WORKER = 100;
-    private static final int CORES_PER_WORKER = 4;
+    private static final int HEAP_MIB = 2048;
 
-    private final List<Process> processes = new ArrayList<>();
+    private final WorkerProcesses processes = new WorkerProcesses();
 
     void startWorkers(Lab lab, LabOptions options, int hostCount, long seed) throws IOException {
         int workerCount = Math.max(
                 (hostCount - 1) / MAX_HOSTS_PER_WORKER + 1,
                 Math.min(
                         hostCount / MIN_HOSTS_PER_WORKER,
-                        Runtime.getRuntime().availableProcessors() / CORES_PER_WORKER));
+                        Runtime.getRuntime().availableProcessors() / WorkerProcesses.CORES_PER_WORKER));
         for (int index = 0; index < workerCount; index++) {
             Assignment assignment = new Assignment(
                     lab.getFederationFile().toString(),
@@ -38,22 +39,7 @@ final class WorkerPool implements AutoCloseable {
                     Hierarchy.ROOT_ASN + hostCount * (index + 1) / workerCount,
                     hostCount,
                     seed);
-            List<String> command = new ArrayList<>(List.of(
-                    ProcessMeter.findJdkProgram("java"),
-                    "-Xmx2g",
-                    "-XX:MaxGCPauseMillis=20",
-                    "-XX:ActiveProcessorCount=" + CORES_PER_WORKER,
-                    "-Dio.netty.leakDetection.level=disabled",
-                    "-Dio.netty.allocator.type=pooled",
-                    "--enable-native-access=ALL-UNNAMED"));
-            command.addAll(options.jvmOptions);
-            command.addAll(List.of(
-                    "-cp",
-                    options.classPath,
-                    EndpointWorker.class.getName(),
-                    Json.MAPPER.writeValueAsString(assignment)));
-            processes.add(
-                    new ProcessBuilder(command).redirectError(Redirect.INHERIT).start());
+            processes.startWorker(EndpointWorker.class, HEAP_MIB, options, assignment);
         }
     }
 
@@ -62,25 +48,11 @@ final class WorkerPool implements AutoCloseable {
     }
 
     StepResult runRequest(Request request) throws IOException {
-        for (Process process : processes) {
-            BufferedWriter input = process.outputWriter(UTF_8);
-            input.write(Json.MAPPER.valueToTree(request) + "\n");
-            input.flush();
-        }
-        List<StepResult> stepResults = new ArrayList<>();
-        for (Process process : processes) {
-            String line = process.inputReader(UTF_8).readLine();
-            if (line == null) {
-                throw new IOException("the worker process " + process.pid() + " exited in the step " + request.step());
-            }
-            stepResults.add(Json.MAPPER.readValue(line, StepResult.class));
-        }
-        return StepResult.merge(stepResults);
+        return StepResult.merge(processes.runRequest(request, StepResult.class));
     }
 
     @Override
     public void close() {
-        processes.forEach(Process::destroyForcibly);
-        processes.forEach(process -> process.onExit().join());
+        processes.close();
     }
 }
