@@ -73,6 +73,9 @@ public final class RelayedReader {
     /** 1,000 hosts take about a minute to fetch a snapshot of 100,000 networks from one relay. */
     private static final long MIN_SNAPSHOT_TIMEOUT_MILLIS = 120_000;
 
+    /** An outage this short is usually an election. */
+    private static final long ELECTION_MILLIS = 5000;
+
     private static final long NO_OUTAGE = Long.MIN_VALUE;
 
     final Ports ports;
@@ -229,7 +232,10 @@ public final class RelayedReader {
             if (isOutage && outageDueMillis == NO_OUTAGE) {
                 long windowMillis = getDirectWindowMillis();
                 long delayMillis = random.nextLong(windowMillis);
-                outageDueMillis = nowMillis + (isCold ? (windowMillis + delayMillis) / 4 : delayMillis);
+                outageDueMillis = nowMillis
+                        + (isCold
+                                ? (windowMillis + delayMillis) / 4
+                                : Math.min(windowMillis, ELECTION_MILLIS) + delayMillis);
             }
             if (directBackoff.isDue(nowMillis) && (!isOutage || nowMillis >= outageDueMillis)) {
                 tryDirectly();

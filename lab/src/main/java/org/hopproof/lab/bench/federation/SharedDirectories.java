@@ -46,7 +46,8 @@ final class SharedDirectories extends DirectoryBuilder {
 
     private synchronized SharedSnapshot getSnapshot(ByteBuf firstChunk) {
         return snapshotsByPrefix.computeIfAbsent(
-                firstChunk.copy(0, Math.min(PREFIX_LENGTH, firstChunk.readableBytes())), unused -> new SharedSnapshot());
+                firstChunk.copy(0, Math.min(PREFIX_LENGTH, firstChunk.readableBytes())),
+                unused -> new SharedSnapshot());
     }
 
     @Override

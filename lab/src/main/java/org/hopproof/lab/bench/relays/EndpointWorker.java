@@ -1,12 +1,7 @@
 package org.hopproof.lab.bench.relays;
 
-import org.hopproof.lab.bench.WorkerProcesses;
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import io.netty.channel.EventLoop;
-import java.io.BufferedReader;
 import java.io.IOException;
-import java.io.InputStreamReader;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -16,6 +11,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import org.hopproof.lab.bench.WorkerProcesses;
 import org.hopproof.lab.cluster.Polling;
 import org.hopproof.log.client.LogMirror;
 import org.hopproof.log.client.RemoteLogClient;
@@ -25,10 +21,8 @@ import org.hopproof.log.directory.Directory;
 import org.hopproof.log.directory.Federation;
 import org.hopproof.log.directory.SigningKey;
 import org.hopproof.net.Environment;
-import org.hopproof.net.Json;
 import org.hopproof.net.Transport;
 import org.hopproof.relay.link.QueueBudget;
-import org.slf4j.LoggerFactory;
 
 /**
  * The main class of a process with many {@link SimulatedHost}s. Its argument is an {@link Assignment}. It reads a {@link
@@ -86,7 +80,8 @@ public final class EndpointWorker {
     }
 
     public static void main(String[] arguments) {
-        WorkerProcesses.serveRequests(arguments[0], Assignment.class, Request.class, assignment -> new EndpointWorker(assignment)::runStep);
+        WorkerProcesses.serveRequests(
+                arguments[0], Assignment.class, Request.class, assignment -> new EndpointWorker(assignment)::runStep);
     }
 
     private StepResult runStep(Request request) throws IOException {

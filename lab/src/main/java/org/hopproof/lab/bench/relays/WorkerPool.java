@@ -1,19 +1,12 @@
 package org.hopproof.lab.bench.relays;
 
-import org.hopproof.lab.bench.WorkerProcesses;
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import java.io.BufferedWriter;
 import java.io.IOException;
-import java.lang.ProcessBuilder.Redirect;
-import java.util.ArrayList;
-import java.util.List;
+import org.hopproof.lab.bench.WorkerProcesses;
 import org.hopproof.lab.bench.relays.EndpointWorker.Assignment;
 import org.hopproof.lab.bench.relays.EndpointWorker.Request;
 import org.hopproof.lab.bench.relays.EndpointWorker.Step;
 import org.hopproof.lab.cluster.Lab;
 import org.hopproof.lab.cluster.LabOptions;
-import org.hopproof.net.Json;
 
 /** Starts the {@link EndpointWorker} processes and has them run each step together. Not thread-safe. */
 final class WorkerPool implements AutoCloseable {

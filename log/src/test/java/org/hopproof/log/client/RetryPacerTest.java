@@ -1,0 +1,47 @@
+package org.hopproof.log.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+
+class RetryPacerTest {
+    private final RetryPacer pacer = new RetryPacer(new SplittableRandom(1));
+    private long nowNanos;
+
+    /** Each attempt fails after 10 ms. Returns the last pause. */
+    private Duration failFor(Duration duration) {
+        long endNanos = nowNanos + duration.toNanos();
+        while (nowNanos < endNanos) {
+            nowNanos += pacer.getWaitNanos(nowNanos) + Duration.ofMillis(10).toNanos();
+            pacer.recordFailure(nowNanos);
+        }
+        return Duration.ofNanos(pacer.getWaitNanos(nowNanos));
+    }
+
+    @Test
+    void pauseGrowsWithTheOutageAndEndsWithIt() {
+        pacer.setHostCount(100_000);
+        assertThat(failFor(Duration.ofSeconds(2))).isLessThan(Duration.ofMillis(300));
+        assertThat(failFor(Duration.ofMinutes(2))).isBetween(Duration.ofMillis(2500), Duration.ofSeconds(5));
+
+        pacer.recordSuccess();
+        assertThat(pacer.getWaitNanos(nowNanos)).isZero();
+        assertThat(failFor(Duration.ofSeconds(2))).isLessThan(Duration.ofMillis(300));
+    }
+
+    @Test
+    void smallFederationHardlyPauses() {
+        pacer.setHostCount(20);
+        assertThat(failFor(Duration.ofMinutes(2))).isLessThanOrEqualTo(Duration.ofMillis(1));
+    }
+
+    @Test
+    void failureLongAfterAnotherStartsANewOutage() {
+        pacer.recordFailure(0);
+        nowNanos = Duration.ofHours(1).toNanos();
+        pacer.recordFailure(nowNanos);
+        assertThat(pacer.getWaitNanos(nowNanos)).isZero();
+    }
+}
