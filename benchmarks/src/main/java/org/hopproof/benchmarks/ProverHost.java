@@ -1,6 +1,5 @@
 package org.hopproof.benchmarks;
 
-import org.hopproof.prover.HostFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -16,6 +15,7 @@ import org.hopproof.log.directory.NetworkKeys;
 import org.hopproof.net.Clock;
 import org.hopproof.net.FileTrees;
 import org.hopproof.net.Identity;
+import org.hopproof.prover.HostFiles;
 import org.hopproof.prover.ProverGroup;
 import org.hopproof.prover.ProverStatus;
 import org.hopproof.prover.budget.BudgetSettings;
@@ -54,7 +54,8 @@ final class ProverHost implements AutoCloseable {
 
     /** Returns when every network is committed. */
     ProverGroup startProvers() throws IOException {
-        ProverGroup group = ProverGroup.start(HostFiles.of(dataDirectory), identity, BudgetSettings.DEFAULT, log, Clock.SYSTEM);
+        ProverGroup group =
+                ProverGroup.start(HostFiles.of(dataDirectory), identity, BudgetSettings.DEFAULT, log, Clock.SYSTEM);
         group.whenReady().join();
         if (!group.countByState().equals(Map.of(ProverStatus.State.READY, topology.getMemberCount()))) {
             throw new IllegalStateException("not all provers are ready: " + group.countByState());

@@ -37,8 +37,6 @@ public final class NodeConfig {
     public static final int DEFAULT_PEER_PORT = 8472;
     public static final int DEFAULT_STREAM_PORT = 8473;
 
-    
-
     private static final int FORMAT_VERSION = 1;
     private static final int MAX_THREAD_COUNT = 256;
 
@@ -61,8 +59,6 @@ public final class NodeConfig {
 
     /** The address that the host publishes for its own relay; null for {@link #peerListen}. */
     public @Nullable Address peerAddress;
-
-    
 
     public Address streamListen = new Address("127.0.0.1", DEFAULT_STREAM_PORT);
 
@@ -171,7 +167,8 @@ public final class NodeConfig {
     }
 
     public HostFiles resolveFiles() {
-        return new HostFiles(keyDirectory == null ? baseDirectory : resolvePath(keyDirectory), resolvePath(dataDirectory));
+        return new HostFiles(
+                keyDirectory == null ? baseDirectory : resolvePath(keyDirectory), resolvePath(dataDirectory));
     }
 
     public int resolveThreadCount() {

@@ -97,7 +97,8 @@ public final class NodeDaemon implements Closeable {
         resources.push(enforcement);
         routerServer = new RouterServer(host, LoggerFactory.getLogger(RouterListener.class));
         resources.push(routerServer);
-        LeakTracker leaks = LeakTracker.start(config.leaks, host, settings.files().dataDirectory(), routerServer::getStatuses);
+        LeakTracker leaks =
+                LeakTracker.start(config.leaks, host, settings.files().dataDirectory(), routerServer::getStatuses);
         resources.push(leaks);
         FilterPublisher filters = new FilterPublisher(host, leaks, enforcement, routerServer::listFilteringRouters);
         resources.push(filters);

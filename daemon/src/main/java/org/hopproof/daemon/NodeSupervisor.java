@@ -42,7 +42,10 @@ public final class NodeSupervisor implements Closeable {
     }
 
     private void watchMirror() {
-        daemon.getHost().getMirror().whenForked().thenRun(TaskGuard.createThread("restart", this::restartDaemon)::start);
+        daemon.getHost()
+                .getMirror()
+                .whenForked()
+                .thenRun(TaskGuard.createThread("restart", this::restartDaemon)::start);
     }
 
     /** A failure to start is fatal for the process, like that of any guarded thread. */

@@ -52,7 +52,13 @@ class CredentialRotationTest {
             new ApiClient(scraper).openLines("/metrics").close();
             assertThatThrownBy(scraperClient.openSession(scraper)::join).hasMessageContaining("credential");
 
-            federation.getDaemon().getHost().findNode(1).getProver().submitChange(AccessChanges.replaceCredential(Access.ROUTER, "replacement")).join();
+            federation
+                    .getDaemon()
+                    .getHost()
+                    .findNode(1)
+                    .getProver()
+                    .submitChange(AccessChanges.replaceCredential(Access.ROUTER, "replacement"))
+                    .join();
 
             waitUntil(() -> routerClient
                     .openSession(router)

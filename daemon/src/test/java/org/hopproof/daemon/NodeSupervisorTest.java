@@ -57,18 +57,23 @@ class NodeSupervisorTest {
                         new Policy(3, NONE, NONE, NONE)));
         log.admit(networks.stream().map(ProvisionedNetwork::admission).toList());
         Identity identity = Identity.generate();
-        try (NodeSupervisor supervisor =
-                NodeSupervisor.start(() -> NodeDaemon.start(createConfig(directory), identity, log, Environment.SYSTEM))) {
+        try (NodeSupervisor supervisor = NodeSupervisor.start(
+                () -> NodeDaemon.start(createConfig(directory), identity, log, Environment.SYSTEM))) {
             NodeDaemon first = supervisor.getDaemon();
             first.whenReady().join();
             LogState earlier = log.getState();
-            first.getHost().findNode(3).getProver().setPolicy(new Policy(3, new int[] {2}, NONE, NONE)).join();
+            first.getHost()
+                    .findNode(3)
+                    .getProver()
+                    .setPolicy(new Policy(3, new int[] {2}, NONE, NONE))
+                    .join();
             log.rollBack(earlier);
 
             waitUntil(() -> supervisor.getDaemon() != first);
             supervisor.getDaemon().whenReady().join();
             waitUntil(() -> verifyRoute(supervisor.getDaemon(), networks.get(0)) == Verdict.VALID);
-            assertThat(log.getDirectory().getEpoch(log.getDirectory().findIndex(3))).isEqualTo(2);
+            assertThat(log.getDirectory().getEpoch(log.getDirectory().findIndex(3)))
+                    .isEqualTo(2);
         }
     }
 }

@@ -115,7 +115,8 @@ class LostHostStateTest extends OperatorTestBase {
         addStandby("first", "second");
         String fingerprint = null;
         for (var host : readJson("first", "status").get("hosts")) {
-            fingerprint = host.get("is_local").asBoolean() ? host.get("fingerprint").asText() : fingerprint;
+            fingerprint =
+                    host.get("is_local").asBoolean() ? host.get("fingerprint").asText() : fingerprint;
         }
         stopDaemons("first");
         run("standby remove --config @second/node.toml --fingerprint " + fingerprint);

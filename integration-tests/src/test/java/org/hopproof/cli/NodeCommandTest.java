@@ -1,6 +1,5 @@
 package org.hopproof.cli;
 
-import org.hopproof.prover.HostFiles;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.BufferedReader;
@@ -30,6 +29,7 @@ import org.hopproof.log.directory.Federation;
 import org.hopproof.net.Address;
 import org.hopproof.net.HostRecord;
 import org.hopproof.net.Identity;
+import org.hopproof.prover.HostFiles;
 import org.hopproof.prover.store.Provisioning;
 import org.hopproof.relay.RelayConfig;
 import org.junit.jupiter.api.Test;

@@ -84,7 +84,9 @@ abstract class OperatorTestBase {
 
     String run(String command) {
         CommandOutput output = tryRun(command);
-        assertThat(output.status()).as(command + ": " + output.out() + output.err()).isZero();
+        assertThat(output.status())
+                .as(command + ": " + output.out() + output.err())
+                .isZero();
         return output.out() + output.err();
     }
 

@@ -36,11 +36,12 @@ class SharedLedgerTest extends OperatorTestBase {
 
     /** Repeats the question until a host answers or refuses it. */
     private boolean waitForReply(String querier, int subject) throws IOException {
-        return Polling.waitForValue("a reply about AS" + subject, TIMEOUT, () -> switch (askQuestion(querier, subject)) {
-            case ANSWERED -> Optional.of(true);
-            case "budget_exceeded" -> Optional.of(false);
-            default -> Optional.<Boolean>empty();
-        });
+        return Polling.waitForValue(
+                "a reply about AS" + subject, TIMEOUT, () -> switch (askQuestion(querier, subject)) {
+                    case ANSWERED -> Optional.of(true);
+                    case "budget_exceeded" -> Optional.of(false);
+                    default -> Optional.<Boolean>empty();
+                });
     }
 
     private int readBudget(String host, String field) throws IOException {

@@ -46,7 +46,9 @@ class StandbyCommandsTest extends OperatorTestBase {
             return status.status() == 1 && (status.out() + status.err()).contains("list");
         });
         Polling.waitUntil(
-                "the other host to omit it", TIMEOUT, () -> !runAt("second", "status").contains(firstAddress));
+                "the other host to omit it",
+                TIMEOUT,
+                () -> !runAt("second", "status").contains(firstAddress));
     }
 
     @Test
@@ -59,9 +61,10 @@ class StandbyCommandsTest extends OperatorTestBase {
                 .mapToObj(index -> submitAt(hosts.get(index % 3), "policy add --customer " + (100_000 + index)))
                 .toList();
 
-        assertThat(changes).allSatisfy(change -> assertThat(change.join().status())
-                .as(change.join().err())
-                .isZero());
+        assertThat(changes)
+                .allSatisfy(change -> assertThat(change.join().status())
+                        .as(change.join().err())
+                        .isZero());
         var history = readJson("first", "policy history");
         assertThat(history.get("versions").get(0).get("customers")).hasSize(9);
         assertThat(readJson("second", "policy history")).isEqualTo(history);

@@ -49,7 +49,11 @@ final class TestFederation implements AutoCloseable {
                     .map(Provisioning.ProvisionedNetwork::admission)
                     .toList());
             settings.add(new HostSettings(
-                    HostFiles.of(dataDirectory), Identity.generate(), RelaySettings.LOOPBACK, 2, BudgetSettings.DEFAULT));
+                    HostFiles.of(dataDirectory),
+                    Identity.generate(),
+                    RelaySettings.LOOPBACK,
+                    2,
+                    BudgetSettings.DEFAULT));
         }
         for (HostSettings hostSettings : settings) {
             hosts.add(Host.start(hostSettings, log, environment));

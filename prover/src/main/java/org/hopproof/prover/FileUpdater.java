@@ -65,7 +65,8 @@ final class FileUpdater {
         Set<Integer> enrolledAsns =
                 provers.stream().filter(this::isEnrolled).map(Prover::getAsn).collect(Collectors.toSet());
         if (OldData.exists(files.dataDirectory()) && enrolledAsns.size() == provers.size()) {
-            AccessFile.createForHost(origins.stream().map(AccessFile.Network::of).toList())
+            AccessFile.createForHost(
+                            origins.stream().map(AccessFile.Network::of).toList())
                     .save(files.getAccessFile());
             OldData.moveAside(files.dataDirectory());
         } else if (Files.exists(files.getAccessFile())) {

@@ -28,7 +28,7 @@ import org.hopproof.prover.state.NetworkOrigin;
  */
 public record HostFiles(Path keyDirectory, Path dataDirectory) {
     public static final String IDENTITY_FILE_NAME = "host.pem";
-    
+
     public static final String ADMISSION_FILE_NAME = "admission.json";
 
     /** Returns the files of a host that keeps them all in {@code directory}. */

@@ -47,7 +47,12 @@ final class NetworkBundles {
         withdrawOffers(entry -> entry.tree == tree && (entry.keys != keys || (entry.isExpiring && overlap == null)));
         byte[] federationKey = group.getMirror().getClient().getFederation().publicKey();
         if (findOffer(tree, false) == null) {
-            addOffer(publisher, tree, false, keys, () -> BundleBuilder.buildBundle(tree, keys, federationKey).toBytes());
+            addOffer(
+                    publisher,
+                    tree,
+                    false,
+                    keys,
+                    () -> BundleBuilder.buildBundle(tree, keys, federationKey).toBytes());
         }
         if (overlap != null && findOffer(tree, true) == null) {
             addOffer(
@@ -55,7 +60,8 @@ final class NetworkBundles {
                     tree,
                     true,
                     keys,
-                    () -> BundleBuilder.buildExpiringBundle(tree, overlap, keys, federationKey).toBytes());
+                    () -> BundleBuilder.buildExpiringBundle(tree, overlap, keys, federationKey)
+                            .toBytes());
         }
     }
 
@@ -65,7 +71,7 @@ final class NetworkBundles {
             boolean isExpiring,
             NetworkKeys keys,
             Supplier<byte @Nullable []> builder) {
-        
+
         entries.add(new Entry(
                 tree, isExpiring, keys, publisher.offerBundle(tree.policy().asn(), tree.getRoot(), builder)));
     }
@@ -74,7 +80,8 @@ final class NetworkBundles {
     private @Nullable Overlap findOverlap(CommittedPolicy tree, NetworkState record) {
         BudgetConfig budget = record.getBudget();
         return budget.getOverlapEndMillis() > group.getClock().getWallMillis()
-                        && budget.getTokenKey().equals(tree.getCommitment().getBundle().getTokenKey())
+                        && budget.getTokenKey()
+                                .equals(tree.getCommitment().getBundle().getTokenKey())
                 ? new Overlap(budget.getPreviousTokenKey().toByteArray(), budget.getOverlapEndMillis())
                 : null;
     }

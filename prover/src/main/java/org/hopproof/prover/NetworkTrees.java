@@ -100,7 +100,8 @@ final class NetworkTrees {
         synchronized (this) {
             previous = current;
         }
-        return new CommittedPolicy(States.getPolicy(record), record.getCommitment(),  group.getKeyDirectory(), recordKeys, previous);
+        return new CommittedPolicy(
+                States.getPolicy(record), record.getCommitment(), group.getKeyDirectory(), recordKeys, previous);
     }
 
     /** See {@link StateDriver.Listener#publishBundle}. */
@@ -147,7 +148,9 @@ final class NetworkTrees {
             }
             appliedRecord = record;
         }
-        List<CommittedPolicy> earlier = superseded.isEmpty() ? List.of() : superseded.stream().map(Superseded::tree).toList();
+        List<CommittedPolicy> earlier = superseded.isEmpty()
+                ? List.of()
+                : superseded.stream().map(Superseded::tree).toList();
         if (record != null) {
             KeyDirectory directory = group.getKeyDirectory();
             earlier.forEach(tree -> tree.refreshKeys(directory, keys.get(0)));
@@ -157,9 +160,7 @@ final class NetworkTrees {
             }
         }
         bundles.withdrawOthers(current, pending);
-        prover.publishTrees(
-                computeStatus(view, record),
-                current, earlier, pending);
+        prover.publishTrees(computeStatus(view, record), current, earlier, pending);
     }
 
     private static boolean hasRootOf(CommittedPolicy tree, NetworkState record) {
@@ -181,7 +182,9 @@ final class NetworkTrees {
     private void replaceCurrent(@Nullable CommittedPolicy next, long nowNanos) {
         if (current != null) {
             superseded.add(0, new Superseded(current, nowNanos));
-            superseded.subList(Math.min(superseded.size(), MAX_SUPERSEDED_COUNT), superseded.size()).clear();
+            superseded
+                    .subList(Math.min(superseded.size(), MAX_SUPERSEDED_COUNT), superseded.size())
+                    .clear();
         }
         current = next;
         appliedRecord = null;

@@ -88,7 +88,10 @@ public final class Prover {
      * log does not respond.
      */
     public CompletableFuture<StateView> syncNow() {
-        return group.getMirror().syncNow().thenCompose(synced -> trees.whenBuilt()).thenApply(built -> view);
+        return group.getMirror()
+                .syncNow()
+                .thenCompose(synced -> trees.whenBuilt())
+                .thenApply(built -> view);
     }
 
     /**
@@ -122,7 +125,8 @@ public final class Prover {
         NetworkState record = findRecord();
         return record == null
                 ? null
-                : Credentials.deriveMetricsCredential(record.getCredentials().getRouter().toByteArray());
+                : Credentials.deriveMetricsCredential(
+                        record.getCredentials().getRouter().toByteArray());
     }
 
     /** Returns what the import of an earlier version's data has dropped or restricted. */
@@ -209,7 +213,9 @@ public final class Prover {
      */
     public LinkTokenList exportLinkTokens() {
         int[] neighbors = getPolicy().getNeighbors();
-        return getBudget().exportLinkTokens(neighbors, Objects.requireNonNull(view.cached()).getIsSealingEnabled());
+        return getBudget()
+                .exportLinkTokens(
+                        neighbors, Objects.requireNonNull(view.cached()).getIsSealingEnabled());
     }
 
     /** Returns an exception that names the operator's remedy, or else the wait for the log. */

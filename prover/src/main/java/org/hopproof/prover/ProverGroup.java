@@ -218,7 +218,8 @@ public final class ProverGroup implements QuestionHandler, Closeable {
 
     /** Returns whether the host has synced, and each prover is ready or waits for an operator or another host. */
     public boolean isSettled() {
-        return stateCounts.get(State.STARTING.ordinal()) == 0 && mirror.getView().isSynced();
+        return stateCounts.get(State.STARTING.ordinal()) == 0
+                && mirror.getView().isSynced();
     }
 
     /** Returns whether routers should use this host for any of its networks. */
@@ -389,7 +390,11 @@ public final class ProverGroup implements QuestionHandler, Closeable {
             if (record != null && previous != null && !record.getCredentials().equals(previous.getCredentials())) {
                 credentialVersion.incrementAndGet();
             }
-            if (isFirstRecord || haveKeysChanged || (record != null && previous != null && !record.getWritersList().equals(previous.getWritersList()))) {
+            if (isFirstRecord
+                    || haveKeysChanged
+                    || (record != null
+                            && previous != null
+                            && !record.getWritersList().equals(previous.getWritersList()))) {
                 fileUpdater.requestUpdate();
             }
             prover.trees.update();

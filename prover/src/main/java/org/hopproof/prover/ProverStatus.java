@@ -43,20 +43,19 @@ public record ProverStatus(State state, int epoch, @Nullable String operatorActi
 
     /** Returns the status of a prover that has no tree to answer from. */
     static ProverStatus createWithoutTree(StateView view) {
-        State state =
-                switch (view.status()) {
-                    case STARTING, READY -> State.STARTING;
-                    case NO_POLICY -> State.NO_POLICY;
-                    case NOT_ADMITTED -> State.NOT_ADMITTED;
-                    case ACCESS_DENIED -> State.ACCESS_DENIED;
-                    case NO_RECORD -> State.NO_RECORD;
-                    case REMOVED -> State.MOVED;
-                    case CONFLICT -> State.CONFLICT;
-                    case UNREADABLE -> State.UNREADABLE;
-                    case NEWER_FORMAT -> State.NEWER_FORMAT;
-                    case COMMITMENT_LOST -> State.COMMITMENT_LOST;
-                    case KEYS_LOST -> State.KEYS_LOST;
-                };
+        State state = switch (view.status()) {
+            case STARTING, READY -> State.STARTING;
+            case NO_POLICY -> State.NO_POLICY;
+            case NOT_ADMITTED -> State.NOT_ADMITTED;
+            case ACCESS_DENIED -> State.ACCESS_DENIED;
+            case NO_RECORD -> State.NO_RECORD;
+            case REMOVED -> State.MOVED;
+            case CONFLICT -> State.CONFLICT;
+            case UNREADABLE -> State.UNREADABLE;
+            case NEWER_FORMAT -> State.NEWER_FORMAT;
+            case COMMITMENT_LOST -> State.COMMITMENT_LOST;
+            case KEYS_LOST -> State.KEYS_LOST;
+        };
         return state == State.STARTING ? STARTING : new ProverStatus(state, 0, view.describeStatus());
     }
 

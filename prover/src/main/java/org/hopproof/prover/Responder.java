@@ -199,7 +199,8 @@ final class Responder {
             sync = prover.syncNow().whenComplete((view, failure) -> {
                 if (prover.mayLackEpoch(epoch)) {
                     int hostCount = mirror.getView().directory().getHostCount();
-                    nextSyncNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(LogMirror.getIntervalMillis(hostCount));
+                    nextSyncNanos =
+                            System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(LogMirror.getIntervalMillis(hostCount));
                 }
             });
         }

@@ -51,8 +51,7 @@ class PeerClaimTest extends ProverTestBase {
     }
 
     private static long getLinkToken(TestHost host, int prover, int subject) {
-        return host.getProver(prover).getBudget().getState()
-                .createLinkTokens(prover, asns(subject))[0];
+        return host.getProver(prover).getBudget().getState().createLinkTokens(prover, asns(subject))[0];
     }
 
     /** Repeats the question of {@code reply} with the given candidate link tokens. */
@@ -185,7 +184,9 @@ class PeerClaimTest extends ProverTestBase {
         for (int rotating : asns(subject, 1)) {
             byte[] fields = host.sendQuestion(QUERIER, 1, 1, subject, 1).peerFields();
             rotateKeys(host, rotating);
-            assertThat(host.sendQuestion(QUERIER, 1, 1, subject, 1).peerFields()).isNotNull().isNotEqualTo(fields);
+            assertThat(host.sendQuestion(QUERIER, 1, 1, subject, 1).peerFields())
+                    .isNotNull()
+                    .isNotEqualTo(fields);
         }
     }
 

@@ -91,7 +91,7 @@ final class ProverFixture implements AutoCloseable {
 
             @Override
             public long getWallMillis() {
-                return System.currentTimeMillis() + wallOffsetMillis ;
+                return System.currentTimeMillis() + wallOffsetMillis;
             }
         };
     }
@@ -144,7 +144,8 @@ final class ProverFixture implements AutoCloseable {
     TestHost addStandby(TestHost author, int asn) throws IOException {
         TestHost standby = createHost();
         author.applyChange(asn, HostChanges.addHost(new WriterKey(standby.identity)));
-        byte[] presharedKey = StateCipher.derivePresharedKey(author.getProver(asn).findRecord());
+        byte[] presharedKey =
+                StateCipher.derivePresharedKey(author.getProver(asn).findRecord());
         DurableFiles.createSecretDirectory(standby.files.keyDirectory());
         AccessFile.createForHost(List.of(AccessFile.Network.of(new NetworkOrigin.Existing(asn, presharedKey))))
                 .save(standby.files.getAccessFile());
@@ -153,7 +154,8 @@ final class ProverFixture implements AutoCloseable {
     }
 
     void revokeNetwork(int asn) {
-        log.appendAll(List.of(Commands.revoke(log.getDirectory(), log.getFederationKey(), asn))).join();
+        log.appendAll(List.of(Commands.revoke(log.getDirectory(), log.getFederationKey(), asn)))
+                .join();
     }
 
     /** Advances the monotonic clock in steps until {@code condition} holds, as for an epoch that is due after a random delay. */

@@ -29,14 +29,16 @@ class ProverGroupTest extends ProverTestBase {
         assertThat(AccessFile.load(host.files.getAccessFile()).networks())
                 .map(network -> network.firstRecord() != null)
                 .containsExactly(false, true);
-        assertThat(host.getProver(2).authenticate(fixture.networks.get(2).operatorCredential())).isEqualTo(Access.OPERATOR);
+        assertThat(host.getProver(2).authenticate(fixture.networks.get(2).operatorCredential()))
+                .isEqualTo(Access.OPERATOR);
     }
 
     @Test
     void refusesASecondNodeOnTheSameDataDirectory() throws IOException {
         TestHost host = fixture.startHost(withProviders(1, 2));
 
-        assertThatThrownBy(() -> ProverGroup.start(host.files, host.identity, BudgetSettings.DEFAULT, host, fixture.clock))
+        assertThatThrownBy(
+                        () -> ProverGroup.start(host.files, host.identity, BudgetSettings.DEFAULT, host, fixture.clock))
                 .hasMessageContaining("a node is running");
     }
 

@@ -69,13 +69,18 @@ class ProverTest extends ProverTestBase {
         List<CompletableFuture<Change.Receipt>> receipts = IntStream.range(2, 12)
                 .mapToObj(added -> prover.submitChange(PolicyChanges.updatePolicy(
                         policy -> withProviders(
-                                1, IntStream.concat(IntStream.of(policy.providers()), IntStream.of(added)).toArray()),
+                                1,
+                                IntStream.concat(IntStream.of(policy.providers()), IntStream.of(added))
+                                        .toArray()),
                         null)))
                 .toList();
 
-        assertThat(receipts.stream().mapToInt(receipt -> (int) receipt.join().policyVersion()).toArray())
+        assertThat(receipts.stream()
+                        .mapToInt(receipt -> (int) receipt.join().policyVersion())
+                        .toArray())
                 .isEqualTo(IntStream.range(2, 12).toArray());
-        assertThat(prover.getPolicy().providers()).isEqualTo(IntStream.range(2, 12).toArray());
+        assertThat(prover.getPolicy().providers())
+                .isEqualTo(IntStream.range(2, 12).toArray());
     }
 
     @Test
@@ -159,13 +164,15 @@ class ProverTest extends ProverTestBase {
             host.getProver(2).setPolicy(withProviders(2, 3)).join();
         }
         assertThat(host.sendQuestion(1, 900).refusal()).isEqualTo(Refusal.UNAVAILABLE);
-        assertThat(List.of(fixture.getLoggedEpoch(1), fixture.getLoggedEpoch(2))).containsOnly(1);
+        assertThat(List.of(fixture.getLoggedEpoch(1), fixture.getLoggedEpoch(2)))
+                .containsOnly(1);
 
         fixture.wallOffsetMillis = Duration.ofDays(7).toMillis();
         fixture.advanceClockUntil(() -> fixture.getLoggedEpoch(1) > 1 && fixture.getLoggedEpoch(2) > 1);
         host.syncLog();
 
-        assertThat(List.of(fixture.getLoggedEpoch(1), fixture.getLoggedEpoch(2))).containsOnly(2);
+        assertThat(List.of(fixture.getLoggedEpoch(1), fixture.getLoggedEpoch(2)))
+                .containsOnly(2);
         assertThat(fixture.verifyReply(host.sendQuestion(1, 900))).isTrue();
         assertThat(fixture.verifyReply(host.sendQuestion(2, 901))).isFalse();
     }
@@ -237,7 +244,8 @@ class ProverTest extends ProverTestBase {
         Prover prover = host.getProver(1);
         host.applyChange(1, AccessChanges.setLimits(new BudgetSettings(0, 1, 0)));
         assertThat(fixture.verifyReply(host.sendQuestion(1, 1))).isFalse();
-        assertThatThrownBy(prover.submitChange(PolicyChanges.resetProviderClaim())::join).hasMessageContaining("AS900");
+        assertThatThrownBy(prover.submitChange(PolicyChanges.resetProviderClaim())::join)
+                .hasMessageContaining("AS900");
         fixture.log.listAsns(900);
         prover.setPolicy(withProviders(1, 3, 900)).join();
         prover.setPolicy(withProviders(1, 4, 900)).join();

@@ -66,12 +66,15 @@ class StandbyTest extends ProverTestBase {
 
         first.getProver(1).setPolicy(withProviders(1, 5)).join();
         second.start();
-        assertThat(second.sendQuestion(1, 5).opening()).isNotNull().isEqualTo(first.sendQuestion(1, 5).opening());
+        assertThat(second.sendQuestion(1, 5).opening())
+                .isNotNull()
+                .isEqualTo(first.sendQuestion(1, 5).opening());
     }
 
     @Test
     void standbyAnswersARootWhoseWriterDiedBeforeTheResponse() throws IOException {
-        first.submitter = transaction -> first.registers.submit(transaction).thenCompose(lost -> new CompletableFuture<>());
+        first.submitter =
+                transaction -> first.registers.submit(transaction).thenCompose(lost -> new CompletableFuture<>());
         first.getProver(1).setPolicy(withProviders(1, 3));
         waitUntil(() -> fixture.getLoggedEpoch(1) == 2);
         first.stop();
@@ -88,16 +91,20 @@ class StandbyTest extends ProverTestBase {
             return new CompletableFuture<>();
         };
         first.getProver(1).setPolicy(withProviders(1, 3));
-        Operation.Commit commit = (Operation.Commit) sent.join().commands().get(0).operation();
+        Operation.Commit commit =
+                (Operation.Commit) sent.join().commands().get(0).operation();
         first.syncFailure = new IOException("cut off");
         second.getProver(1).setPolicy(withProviders(1, 4)).join();
 
-        assertThat(askForRoot(first, fixture.log.getDirectory().getRoot(0)).refusal()).isEqualTo(Refusal.UNAVAILABLE);
+        assertThat(askForRoot(first, fixture.log.getDirectory().getRoot(0)).refusal())
+                .isEqualTo(Refusal.UNAVAILABLE);
         assertThat(askForRoot(first, commit.root()).refusal()).isNull();
 
         first.syncFailure = null;
         first.syncLog();
-        assertThat(fixture.verifyReply(askForRoot(first, fixture.log.getDirectory().getRoot(0)))).isFalse();
+        assertThat(fixture.verifyReply(
+                        askForRoot(first, fixture.log.getDirectory().getRoot(0))))
+                .isFalse();
     }
 
     private static Reply askForRoot(TestHost host, byte[] root) {
@@ -119,7 +126,8 @@ class StandbyTest extends ProverTestBase {
             assertThat(second.sendQuestion(QUERIER, 1, 7, 2, 0).refusal()).isEqualTo(Refusal.UNAVAILABLE);
         }
         int syncCount = second.syncCount.get() - startCount;
-        long intervalCount = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos) / LogMirror.getIntervalMillis(2);
+        long intervalCount =
+                TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos) / LogMirror.getIntervalMillis(2);
 
         assertThat((long) syncCount).isBetween(1L, 2 * intervalCount + 4);
     }
@@ -138,11 +146,13 @@ class StandbyTest extends ProverTestBase {
     void blockAndCredentialOfOneHostHoldAtTheOtherAfterItsNextSync() {
         long credentialVersion = second.group.getCredentialVersion();
         first.applyChange(
-                1, AccessChanges.setBlocked(QUERIER, true).andThen(AccessChanges.replaceCredential(Access.ROUTER, "new")));
+                1,
+                AccessChanges.setBlocked(QUERIER, true).andThen(AccessChanges.replaceCredential(Access.ROUTER, "new")));
         second.syncLog();
 
         assertThat(second.sendQuestion(1, 2).refusal()).isEqualTo(Refusal.BUDGET_EXCEEDED);
-        assertThat(second.getProver(1).authenticate(fixture.networks.get(1).routerCredential())).isNull();
+        assertThat(second.getProver(1).authenticate(fixture.networks.get(1).routerCredential()))
+                .isNull();
         assertThat(second.getProver(1).authenticate("new")).isEqualTo(Access.ROUTER);
         assertThat(second.group.getCredentialVersion()).isNotEqualTo(credentialVersion);
     }
@@ -160,20 +170,23 @@ class StandbyTest extends ProverTestBase {
         second.restart();
         assertThat(second.getProver(1).getStatus().state()).isEqualTo(State.MOVED);
         first.start();
-        assertThat(States.listBoundHosts(fixture.log.getDirectory(), 1)).containsExactly(first.identity.getFingerprint());
+        assertThat(States.listBoundHosts(fixture.log.getDirectory(), 1))
+                .containsExactly(first.identity.getFingerprint());
     }
 
     @Test
     void oldDiskThatStartsFirstAfterAReadmissionHasTheLatestCredentialAndSealing() throws IOException {
         byte[] oldCache = second.copyCache();
-        first.applyChange(1, AccessChanges.replaceCredential(Access.OPERATOR, "new").andThen(PolicyChanges.setSealing(true)));
+        first.applyChange(
+                1, AccessChanges.replaceCredential(Access.OPERATOR, "new").andThen(PolicyChanges.setSealing(true)));
         first.stop();
         second.stop();
         fixture.revokeNetwork(1);
         fixture.admitNetworks(1);
         second.restartFrom(oldCache);
 
-        assertThat(second.getProver(1).authenticate(fixture.networks.get(1).operatorCredential())).isNull();
+        assertThat(second.getProver(1).authenticate(fixture.networks.get(1).operatorCredential()))
+                .isNull();
         assertThat(second.group.getSealingStatus(second.getProver(1)).sealed()).isTrue();
         assertThat(fixture.verifyReply(second.sendQuestion(1, 2))).isTrue();
     }
@@ -185,8 +198,15 @@ class StandbyTest extends ProverTestBase {
         first.stop();
         fixture.advanceClockUntil(() -> fixture.getLoggedEpoch(1) == 2);
 
-        assertThat(second.group.findSigner(fixture.log.getDirectory()).orElseThrow().keys().toBytes()).isEqualTo(keys.toBytes());
-        assertThat(second.hostedKeys).as("the retired key signs after a rollback").hasSize(2);
+        assertThat(second.group
+                        .findSigner(fixture.log.getDirectory())
+                        .orElseThrow()
+                        .keys()
+                        .toBytes())
+                .isEqualTo(keys.toBytes());
+        assertThat(second.hostedKeys)
+                .as("the retired key signs after a rollback")
+                .hasSize(2);
         waitUntil(() -> Arrays.equals(loadAdmission(second).signingKey(), keys.getSigningKey()));
     }
 
@@ -222,7 +242,9 @@ class StandbyTest extends ProverTestBase {
             Map<Policy, CompletableFuture<Change.Receipt>> writes = new HashMap<>();
             for (TestHost host : hosts) {
                 int unique = 10 + 2 * round + writes.size();
-                int[] providers = random.nextBoolean() ? asns(unique) : policyByVersion.get(startVersion).providers();
+                int[] providers = random.nextBoolean()
+                        ? asns(unique)
+                        : policyByVersion.get(startVersion).providers();
                 Policy policy = new Policy(1, providers, NONE, asns(100 + unique));
                 writes.put(policy, host.getProver(1).submitChange(PolicyChanges.setPolicy(policy, null)));
             }
@@ -237,21 +259,25 @@ class StandbyTest extends ProverTestBase {
                     assertThat(version).isGreaterThan(startVersion);
                     assertThat(policyByVersion.put(version, policy)).isNull();
                 } catch (CompletionException e) {
-                    assertThat(hasCrash).as("a change fails only at a host that stops").isTrue();
+                    assertThat(hasCrash)
+                            .as("a change fails only at a host that stops")
+                            .isTrue();
                     if (((ChangeFailedException) e.getCause()).isIndeterminate()) {
                         possible.add(policy);
                     }
                 }
             });
             hosts.forEach(TestHost::syncLog);
-            for (PolicyChanges.PolicyVersion entry : PolicyChanges.listHistory(first.getProver(1).findRecord())) {
+            for (PolicyChanges.PolicyVersion entry :
+                    PolicyChanges.listHistory(first.getProver(1).findRecord())) {
                 Policy acknowledged = policyByVersion.putIfAbsent(entry.version(), entry.policy());
                 assertThat(entry.policy()).isIn(acknowledged == null ? possible : List.of(acknowledged));
             }
             Policy latest = policyByVersion.get(Collections.max(policyByVersion.keySet()));
             for (TestHost host : hosts) {
                 assertThat(host.getProver(1).getPolicy()).isEqualTo(latest);
-                assertThat(fixture.verifyReply(host.sendQuestion(1, latest.providers()[0]))).isTrue();
+                assertThat(fixture.verifyReply(host.sendQuestion(1, latest.providers()[0])))
+                        .isTrue();
             }
         }
     }

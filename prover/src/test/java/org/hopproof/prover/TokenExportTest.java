@@ -45,7 +45,9 @@ class TokenExportTest extends ProverTestBase {
 
         host.syncFailure = null;
         ready.join();
-        assertThat(host.getProver(1).exportLinkTokens().links()).map(LinkTokenList.Link::neighbor).containsExactly(3L);
+        assertThat(host.getProver(1).exportLinkTokens().links())
+                .map(LinkTokenList.Link::neighbor)
+                .containsExactly(3L);
     }
 
     @Test
@@ -53,7 +55,6 @@ class TokenExportTest extends ProverTestBase {
         TestHost host = fixture.startHost(withProviders(1, 2));
         fixture.revokeNetwork(1);
         host.waitForState(1, State.NOT_ADMITTED);
-        
 
         assertThatThrownBy(host.getProver(1)::exportLinkTokens).hasMessageContaining("admission request");
     }

@@ -32,7 +32,8 @@ import picocli.CommandLine.Option;
         name = "backup",
         description = "Saves a node's keys and configuration to one encrypted file. The node may be running.")
 public final class BackupCommand implements Callable<Integer> {
-    private record Report(String output, int networkCount, String passphraseFile, boolean isNewPassphrase, boolean hasRecoveryKey) {}
+    private record Report(
+            String output, int networkCount, String passphraseFile, boolean isNewPassphrase, boolean hasRecoveryKey) {}
 
     @Mixin
     private ConfigOption config;
@@ -69,7 +70,11 @@ public final class BackupCommand implements Callable<Integer> {
         boolean hasRecoveryKey = backup.recoveryKey() != null;
         report.printReport(
                 new Report(
-                        outputFile.toString(), networkCount, passphraseFile.toString(), isNewPassphrase, hasRecoveryKey),
+                        outputFile.toString(),
+                        networkCount,
+                        passphraseFile.toString(),
+                        isNewPassphrase,
+                        hasRecoveryKey),
                 "Saved " + networkCount + " network(s) to " + outputFile + ", encrypted."
                         + (isNewPassphrase
                                 ? "\nDrew a NEW passphrase: none that you stored earlier opens this backup."
@@ -133,7 +138,8 @@ public final class BackupCommand implements Callable<Integer> {
         if (key == null) {
             return null;
         }
-        Set<Long> asns = origins.stream().map(origin -> Asn.toLong(origin.asn())).collect(Collectors.toSet());
+        Set<Long> asns =
+                origins.stream().map(origin -> Asn.toLong(origin.asn())).collect(Collectors.toSet());
         WriterKey writer = new WriterKey(key.deriveIdentity());
         List<AccessFile.Network> entries = key.networks().stream()
                 .filter(entry -> asns.contains(entry.asn()))

@@ -113,8 +113,8 @@ record HostMove(NodeFiles files, List<RecoveryKey> recoveryKeys, ReportOptions r
             List<Integer> hosted =
                     remaining.stream().filter(asn -> !session.isDenied(asn)).toList();
             if (!hosted.isEmpty()) {
- session.submitChanges(hosted, change.prepareChange());
-}
+                session.submitChanges(hosted, change.prepareChange());
+            }
             hosted.forEach(remaining::remove);
         }
     }

@@ -77,9 +77,8 @@ final class HostRestore {
         Path earlierKeyFile = files.getDataDirectory().resolve(HostFiles.IDENTITY_FILE_NAME);
         isKeySaved = readIntact(hostFiles.getIdentityFile(), Identity::load) != null
                 || readIntact(earlierKeyFile, Identity::load) != null;
-        hostKey = isKeySaved
-                ? files.loadIdentity()
-                : Objects.requireNonNullElseGet(source.hostKey(), Identity::generate);
+        hostKey =
+                isKeySaved ? files.loadIdentity() : Objects.requireNonNullElseGet(source.hostKey(), Identity::generate);
     }
 
     List<String> getWarnings() {
@@ -269,8 +268,10 @@ final class HostRestore {
                 && !States.getLimits(state).equals(files.config().budget);
         found.stream()
                 .filter(needsOverride)
-                .forEach(state -> warnings.add(Asn.format(state.getAsn())
-                        + " keeps its limits, which differ from [budget] here; 'hopproof budget set --from-config' ends that."));
+                .forEach(
+                        state -> warnings.add(
+                                Asn.format(state.getAsn())
+                                        + " keeps its limits, which differ from [budget] here; 'hopproof budget set --from-config' ends that."));
         return Change.of((state, context) -> needsOverride.test(state)
                 ? AccessChanges.setLimits(States.getLimits(state)).update().apply(state, context)
                 : state);
@@ -324,7 +325,9 @@ final class HostRestore {
         writeMissingFile(admissionFile, source.files().get("admission"));
         NetworkState initialRecord = source.origins().get(0).findInitialRecord();
         if (source.origins().size() == 1 && initialRecord != null && !Files.exists(admissionFile)) {
-            States.getKeys(initialRecord).createAdmission(initialRecord.getAsn()).save(admissionFile);
+            States.getKeys(initialRecord)
+                    .createAdmission(initialRecord.getAsn())
+                    .save(admissionFile);
         }
         for (Access access : Access.values()) {
             restoreProfile(access);
@@ -335,7 +338,10 @@ final class HostRestore {
         Path file = files.getProfileFile(access);
         byte[] saved = source.files().get(Labels.format(access));
         ClientProfile present = readIntact(file, ClientProfile::load);
-        if (isReplacing && saved != null && present != null && source.getAsns().contains(present.asn())
+        if (isReplacing
+                && saved != null
+                && present != null
+                && source.getAsns().contains(present.asn())
                 && !isAccepted(present, access)) {
             archiveFile(file);
         }

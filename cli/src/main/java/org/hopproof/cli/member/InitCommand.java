@@ -33,7 +33,12 @@ import picocli.CommandLine.Option;
 @Command(name = "init", description = "Creates a member's keys, credentials, configuration and admission request.")
 public final class InitCommand implements Callable<Integer> {
     private record Report(
-            long asn, String config, String admissionRequest, String routerProfile, String operatorProfile, String recoveryKey) {}
+            long asn,
+            String config,
+            String admissionRequest,
+            String routerProfile,
+            String operatorProfile,
+            String recoveryKey) {}
 
     @Option(
             names = {"--as", "--asn"},
@@ -75,7 +80,8 @@ public final class InitCommand implements Callable<Integer> {
                         .apply(new Policy(asn, new int[0], new int[0], new int[0]));
         NodeConfig config = new NodeConfig();
         listenOptions.applyTo(config);
-        // It is renamed last: a request exists only for keys that are on disk, and until then the command can be repeated.
+        // It is renamed last: a request exists only for keys that are on disk, and until then the command can be
+        // repeated.
         PendingFile admission = new PendingFile(directory.resolve(HostFiles.ADMISSION_FILE_NAME));
         checkDirectory(config, admission.exists());
 
@@ -103,7 +109,7 @@ public final class InitCommand implements Callable<Integer> {
                         admissionFile.toString(),
                         routerFile.toString(),
                         operatorFile.toString(),
- files.getRecoveryKeyFile().toString()),
+                        files.getRecoveryKeyFile().toString()),
                 String.join(
                         "\n",
                         "Created the node of " + Asn.format(asn) + " in " + directory + ". Next:",

@@ -26,12 +26,18 @@ import org.hopproof.prover.store.Access;
  */
 @JsonIgnoreProperties({"asn", "rejoin"}) // Of version 1, which gets its own error.
 record Invitation(
- int version, AccessFile key, Address address, String config, String federation, Map<Access, String> credentials) {
+        int version,
+        AccessFile key,
+        Address address,
+        String config,
+        String federation,
+        Map<Access, String> credentials) {
     static final int FORMAT_VERSION = 2;
 
     Invitation {
         if (version == 1) {
-            throw new BadInputException("an invitation of 0.4.0 or earlier has ended; run 'hopproof standby add' again");
+            throw new BadInputException(
+                    "an invitation of 0.4.0 or earlier has ended; run 'hopproof standby add' again");
         }
         Binary.requireVersion("invitation", version, FORMAT_VERSION);
         if (key == null || address == null || config == null || federation == null || credentials == null) {

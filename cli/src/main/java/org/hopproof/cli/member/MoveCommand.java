@@ -14,8 +14,9 @@ import picocli.CommandLine.Option;
 /** The {@code move} command. */
 @Command(
         name = "move",
-        description = "Makes a stopped node the only host of its networks. Without --as it also replaces the host key, so"
-                + " it rotates that key too.")
+        description =
+                "Makes a stopped node the only host of its networks. Without --as it also replaces the host key, so"
+                        + " it rotates that key too.")
 public final class MoveCommand implements Callable<Integer> {
     private record Report(int networkCount, Fingerprint hostFingerprint) {}
 
@@ -36,7 +37,9 @@ public final class MoveCommand implements Callable<Integer> {
         NodeFiles files = config.loadFiles();
         HostMove move = new HostMove(
                 files,
-                Stream.ofNullable(recoveryKey.findKey(files)).map(RecoveryKey::of).toList(),
+                Stream.ofNullable(recoveryKey.findKey(files))
+                        .map(RecoveryKey::of)
+                        .toList(),
                 report);
         try (DataDirectoryLock ignored = files.lockStoppedNode()) {
             int networkCount = 1;

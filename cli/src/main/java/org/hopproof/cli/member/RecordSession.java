@@ -95,7 +95,9 @@ final class RecordSession implements Closeable {
                             new TreeScheme(),
                             Clock.SYSTEM,
                             new SecureRandom()),
-                    isHost ? origins : origins.stream().map(RecordSession::omitImport).toList(),
+                    isHost
+                            ? origins
+                            : origins.stream().map(RecordSession::omitImport).toList(),
                     client,
                     cache,
                     new ViewCollector(),
@@ -163,7 +165,8 @@ final class RecordSession implements Closeable {
         return Stream.concat(
                         Stream.concat(
                                         knownRecords.stream(),
-                                        origins.stream().flatMap(origin -> Stream.ofNullable(origin.findInitialRecord())))
+                                        origins.stream()
+                                                .flatMap(origin -> Stream.ofNullable(origin.findInitialRecord())))
                                 .flatMap(state ->
                                         States.listKeys(state).stream().map(keys -> Map.entry(state.getAsn(), keys))),
                         origins.stream().map(origin -> Map.entry(origin.asn(), anyKeys)))

@@ -16,14 +16,19 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** The {@code recovery-key} commands. */
-@Command(name = "recovery-key", description = "Manages the key that restores a network after the loss of all its hosts.")
+@Command(
+        name = "recovery-key",
+        description = "Manages the key that restores a network after the loss of all its hosts.")
 public final class RecoveryKeyCommand {
     private record Report(String output, int networkCount, Fingerprint fingerprint) {}
 
     @Command(name = "create", description = "Writes a new recovery key. The previous one stops working.")
     void createKey(
             @Mixin ConfigOption config,
-            @Option(names = "--as", paramLabel = "ASN", description = "Only for this network. Default: all of the node.")
+            @Option(
+                            names = "--as",
+                            paramLabel = "ASN",
+                            description = "Only for this network. Default: all of the node.")
                     @Nullable
                     String asnText,
             @Option(

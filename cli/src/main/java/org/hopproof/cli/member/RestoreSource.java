@@ -68,7 +68,14 @@ record RestoreSource(
         try {
             AccessFile key = RecoveryKey.loadFile(input);
             return new RestoreSource(
-                    null, key.listOrigins(), key.networks(), List.of(RecoveryKey.of(key)), Map.of(), Map.of(), null, null);
+                    null,
+                    key.listOrigins(),
+                    key.networks(),
+                    List.of(RecoveryKey.of(key)),
+                    Map.of(),
+                    Map.of(),
+                    null,
+                    null);
         } catch (BadInputException e) {
             throw new BadInputException(refusal + " (" + e.getMessage() + ")", e);
         }

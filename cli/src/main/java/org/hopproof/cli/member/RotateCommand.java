@@ -43,8 +43,7 @@ public final class RotateCommand {
 
     @Command(
             name = "keys",
-            description =
-                    "Replaces the signing and agreement keys. A running host commits a new epoch 10 s later.")
+            description = "Replaces the signing and agreement keys. A running host commits a new epoch 10 s later.")
     void rotateKeys(
             @Mixin ConfigOption config,
             @Mixin NetworkOption network,
@@ -52,7 +51,8 @@ public final class RotateCommand {
                             names = "--timeout",
                             paramLabel = "SECONDS",
                             defaultValue = "60",
-                            description = "How long to wait for that epoch while the node runs; 0 does not wait. Default: ${DEFAULT-VALUE}.")
+                            description =
+                                    "How long to wait for that epoch while the node runs; 0 does not wait. Default: ${DEFAULT-VALUE}.")
                     int timeoutSeconds,
             @Mixin ReportOptions report)
             throws IOException, InterruptedException {
@@ -154,8 +154,8 @@ public final class RotateCommand {
                 change,
                 credentialByFile.keySet().stream().map(PendingFile::new).toList());
         if (session.isNodeRunning()) {
-            waitForAcceptance(
-                    files.createProfile(asn, credentialByFile.values().iterator().next()));
+            waitForAcceptance(files.createProfile(
+                    asn, credentialByFile.values().iterator().next()));
         }
     }
 
@@ -179,8 +179,9 @@ public final class RotateCommand {
 
     @Command(
             name = "all",
-            description = "Ends all access but the recovery key's: replaces both credentials and the token key, removes all"
-                    + " other hosts, and sets guess_limit to 0.")
+            description =
+                    "Ends all access but the recovery key's: replaces both credentials and the token key, removes all"
+                            + " other hosts, and sets guess_limit to 0.")
     void rotateAll(
             @Mixin ConfigOption config,
             @Mixin NetworkOption network,

@@ -39,7 +39,6 @@ import picocli.CommandLine.Option;
 /** The {@code standby} commands. */
 @Command(name = "standby", description = "Adds or removes a further host of a network.")
 public final class StandbyCommand {
-    
 
     private record ChangeReport(
             long asn, @Nullable String address, Fingerprint fingerprint, boolean isInEffect, boolean replicated) {}
@@ -80,7 +79,8 @@ public final class StandbyCommand {
                             names = "--address",
                             required = true,
                             paramLabel = "HOST:PORT",
-                            description = "The standby's name, such as standby.example.net:8475. Nothing connects to that port.")
+                            description =
+                                    "The standby's name, such as standby.example.net:8475. Nothing connects to that port.")
                     String addressText,
             @Option(
                             names = "--local-address",
@@ -125,7 +125,9 @@ public final class StandbyCommand {
     private static AccessFile selectInvitationKey(PendingFile file, NetworkOrigin origin, Address address)
             throws IOException {
         Invitation earlier = file.exists() ? Invitation.load(file.getPath()) : null;
-        return earlier != null && earlier.getAsn() == origin.asn() && earlier.address().equals(address)
+        return earlier != null
+                        && earlier.getAsn() == origin.asn()
+                        && earlier.address().equals(address)
                 ? earlier.key()
                 : AccessFile.generateKey(List.of(origin));
     }
@@ -155,9 +157,8 @@ public final class StandbyCommand {
         return address;
     }
 
-
-    private static Invitation createInvitation(NodeFiles files, @Nullable NetworkState state, AccessFile key, Address address)
-            throws IOException {
+    private static Invitation createInvitation(
+            NodeFiles files, @Nullable NetworkState state, AccessFile key, Address address) throws IOException {
         Map<Access, String> credentials = new EnumMap<>(Access.class);
         for (Access access : Access.values()) {
             if (Files.exists(files.getProfileFile(access))) {
@@ -170,7 +171,8 @@ public final class StandbyCommand {
         }
         return new Invitation(
                 Invitation.FORMAT_VERSION,
-                key, address,
+                key,
+                address,
                 Json.TOML.writeValueAsString(files.config()),
                 Files.readString(files.getFederationFile()),
                 credentials);
@@ -217,7 +219,10 @@ public final class StandbyCommand {
         }
         accessFile.commit();
         report.printReport(
- new JoinReport(Asn.toLong(invitation.getAsn()), configFile.toString(), files.loadIdentity().getFingerprint()),
+                new JoinReport(
+                        Asn.toLong(invitation.getAsn()),
+                        configFile.toString(),
+                        files.loadIdentity().getFingerprint()),
                 String.join(
                         "\n",
                         "Created a standby of " + Asn.format(invitation.getAsn()) + " in " + directory + ". Next:",
@@ -290,7 +295,8 @@ public final class StandbyCommand {
                     .<NetworkOrigin>map(origin -> ((NetworkImport) origin).withTakeover())
                     .toList();
             if (imports.isEmpty()) {
-                throw new BadInputException(files.getDataDirectory() + " holds no data of an earlier version to import");
+                throw new BadInputException(
+                        files.getDataDirectory() + " holds no data of an earlier version to import");
             }
             try (RecordSession session = RecordSession.openAsHost(files, files.loadIdentity(), imports)) {
                 session.submitChanges(imports.stream().map(NetworkOrigin::asn).toList(), RecordSession.NO_CHANGE);

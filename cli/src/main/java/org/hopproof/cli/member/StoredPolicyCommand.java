@@ -21,11 +21,18 @@ import picocli.CommandLine.Spec;
 /** The {@code policy show-stored} command. It reads only files, so it works in every state of the node. */
 @Command(
         name = "show-stored",
-        description = "Prints the last policy that this node has stored, which may be outdated, as a file for 'policy set'.")
+        description =
+                "Prints the last policy that this node has stored, which may be outdated, as a file for 'policy set'.")
 public final class StoredPolicyCommand implements Callable<Integer> {
     /** {@code storedEpoch} is 0 for the policy of {@code init}. */
     private record Report(
-            long asn, int storedEpoch, long storedVersion, boolean mayBeOutdated, long[] providers, long[] peers, long[] customers) {}
+            long asn,
+            int storedEpoch,
+            long storedVersion,
+            boolean mayBeOutdated,
+            long[] providers,
+            long[] peers,
+            long[] customers) {}
 
     @Spec
     private CommandSpec spec;

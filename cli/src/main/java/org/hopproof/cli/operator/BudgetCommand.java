@@ -41,7 +41,10 @@ public final class BudgetCommand {
         BudgetReport report = options.target.readResource(outdated.appendTo("budget"), BudgetReport.class);
         printReport(options, report);
         if (!options.isJson && !outdated.isAllowed() && !report.queriers().isEmpty()) {
-            printAdvice(report, options.target.readResource("policy/suggestion", JsonNode.class), spec.commandLine().getOut());
+            printAdvice(
+                    report,
+                    options.target.readResource("policy/suggestion", JsonNode.class),
+                    spec.commandLine().getOut());
         }
     }
 
@@ -66,7 +69,7 @@ public final class BudgetCommand {
     void setLimits(
             @Mixin RequestOptions options,
             @Mixin BudgetLimitOptions settings,
- @Mixin ForceOption force,
+            @Mixin ForceOption force,
             @Option(names = "--from-config", description = "Returns to the settings of the node's configuration file.")
                     boolean isFromConfig)
             throws IOException {

@@ -28,8 +28,9 @@ public final class ConflictCommand {
             output.println(comparison);
             return;
         }
-        output.println("AS" + comparison.path("asn") + ": " + comparison.path("state").asText() + ", "
-                + comparison.path("differences").size() + " fields differ");
+        output.println(
+                "AS" + comparison.path("asn") + ": " + comparison.path("state").asText() + ", "
+                        + comparison.path("differences").size() + " fields differ");
         for (JsonNode difference : comparison.path("differences")) {
             output.println(difference.path("field").asText());
             difference.path("only_host").forEach(value -> output.println("  host: " + value.asText()));

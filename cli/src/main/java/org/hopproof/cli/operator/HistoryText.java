@@ -21,7 +21,10 @@ final class HistoryText {
             for (PolicyList list : PolicyList.values()) {
                 String name = list.getFieldName();
                 String text = versions.has(index + 1)
-                        ? joinMissing(version.path(name), versions.get(index + 1).path(name), " +")
+                        ? joinMissing(
+                                        version.path(name),
+                                        versions.get(index + 1).path(name),
+                                        " +")
                                 + joinMissing(versions.get(index + 1).path(name), version.path(name), " -")
                         : " " + version.path(name).size() + " in all";
                 if (!text.isEmpty()) {

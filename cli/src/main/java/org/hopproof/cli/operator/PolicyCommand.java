@@ -39,14 +39,16 @@ public final class PolicyCommand {
         if (options.isJson) {
             output.println(policy);
         } else {
-            output.println("# Policy of AS" + policy.path("asn") + " at epoch " + policy.path("epoch") + ", version " + policy.path("version")
-                    + ". It is secret. Apply an edited copy with 'hopproof policy set FILE'.");
+            output.println("# Policy of AS" + policy.path("asn") + " at epoch " + policy.path("epoch") + ", version "
+                    + policy.path("version") + ". It is secret. Apply an edited copy with 'hopproof policy set FILE'.");
             output.print(PolicyFile.formatResponse(policy));
             output.flush();
         }
     }
 
-    @Command(name = "history", description = "Lists the last 20 policies, each with its difference from the one before.")
+    @Command(
+            name = "history",
+            description = "Lists the last 20 policies, each with its difference from the one before.")
     void showHistory(@Mixin RequestOptions options, @Mixin OutdatedOption outdated) throws IOException {
         JsonNode history = options.target.readResource(outdated.appendTo("policy/history"), JsonNode.class);
         SecretOutput.restrictFile(spec.commandLine());

@@ -1,6 +1,5 @@
 package org.hopproof.cli.operator;
 
-
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
@@ -80,7 +79,7 @@ public final class StatusCommand implements Callable<Integer> {
             }
         }
         boolean isFirstHost = profile.equals(target.loadProfile());
-        return isFirstHost && host.ready()  ? ExitCode.OK : ExitCode.SOFTWARE;
+        return isFirstHost && host.ready() ? ExitCode.OK : ExitCode.SOFTWARE;
     }
 
     private HostStatus waitUntilReady(ApiClient client) throws IOException, InterruptedException {

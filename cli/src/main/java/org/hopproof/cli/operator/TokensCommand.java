@@ -62,7 +62,8 @@ public final class TokensCommand {
     }
 
     @Command(name = "export", description = "Prints router configuration that attaches the current tokens.")
-    void exportTokens(@Mixin TargetOptions target, @Mixin ExportOptions options, @Mixin OutdatedOption outdated) throws IOException {
+    void exportTokens(@Mixin TargetOptions target, @Mixin ExportOptions options, @Mixin OutdatedOption outdated)
+            throws IOException {
         Path file = options.outputFile;
         if (file != null) {
             TokenFile.checkOutputFile(file);
@@ -89,9 +90,11 @@ public final class TokensCommand {
     @Command(
             name = "rotate",
             description = "Draws a new token key. Export and load the tokens before the overlap ends.")
-    void rotateTokens(@Mixin TargetOptions target, @Mixin RotateOptions options, @Mixin ForceOption force) throws IOException {
+    void rotateTokens(@Mixin TargetOptions target, @Mixin RotateOptions options, @Mixin ForceOption force)
+            throws IOException {
         Duration overlap = options.overlap == null ? Budget.DEFAULT_OVERLAP : parseOverlap(options.overlap);
-        JsonNode result = target.createClient().post(force.appendTo("tokens/rotate"), Map.of("overlap_seconds", overlap.toSeconds()), JsonNode.class);
+        JsonNode result = target.createClient()
+                .post(force.appendTo("tokens/rotate"), Map.of("overlap_seconds", overlap.toSeconds()), JsonNode.class);
         PrintWriter output = spec.commandLine().getOut();
         if (options.isJson) {
             output.println(result);

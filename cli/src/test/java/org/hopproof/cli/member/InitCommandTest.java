@@ -20,7 +20,10 @@ class InitCommandTest extends MemberTestBase {
     @Test
     void createsWorkingCredentialsAndKeepsSecretsPrivate() throws IOException {
         String credential = readCredential("first", Access.OPERATOR);
-        assertThat(getPath("first/access.json")).content().contains("first_record").doesNotContain(credential);
+        assertThat(getPath("first/access.json"))
+                .content()
+                .contains("first_record")
+                .doesNotContain(credential);
 
         Prover prover = startNode("first");
         saveBackup("");
@@ -29,7 +32,13 @@ class InitCommandTest extends MemberTestBase {
         assertThat(prover.getStatus().epoch()).isEqualTo(1);
         assertProfilesWork("first", prover);
         for (String name : List.of(
-                "../backup", "router.toml", "operator.toml", "host.pem", "access.json", "recovery.key", "data/records.db")) {
+                "../backup",
+                "router.toml",
+                "operator.toml",
+                "host.pem",
+                "access.json",
+                "recovery.key",
+                "data/records.db")) {
             assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(getPath("first/" + name))))
                     .as(name)
                     .isEqualTo("rw-------");

@@ -189,7 +189,8 @@ abstract class MemberTestBase {
     }
 
     void addStandby(String host) throws IOException {
-        run("standby add --config @first/node.toml --address " + host + ".example.net:8475 --output @" + host + ".json");
+        run("standby add --config @first/node.toml --address " + host + ".example.net:8475 --output @" + host
+                + ".json");
         run("standby join --input @" + host + ".json --directory @" + host + createListenOptions());
     }
 

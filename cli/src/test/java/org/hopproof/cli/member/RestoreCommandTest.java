@@ -46,8 +46,13 @@ class RestoreCommandTest extends MemberTestBase {
         assertThat(listHosts(restored)).containsExactly(loadFingerprint("first"));
         assertThat(restored.getBudget().createReport().parseStatus()).isEqualTo(BudgetReport.Status.OPEN);
         assertThat(restored.getBudget().createReport().blockedQueriers()).containsExactly(64509L);
-        for (String name :
-                List.of("node.toml", "federation.toml", "router.toml", "operator.toml", "admission.json", "backup.passphrase")) {
+        for (String name : List.of(
+                "node.toml",
+                "federation.toml",
+                "router.toml",
+                "operator.toml",
+                "admission.json",
+                "backup.passphrase")) {
             assertThat(getPath("new/" + name)).hasSameBinaryContentAs(getPath("first/" + name));
         }
         assertThat(getPath("new/recovery.key")).doesNotExist();
@@ -57,7 +62,8 @@ class RestoreCommandTest extends MemberTestBase {
     void restoresOnlyWithThePassphraseHoweverItsFileWasSaved() throws IOException {
         Path passphraseFile = Files.writeString(getPath("passphrase"), "caf\u00e9 au lait");
         saveBackup(" --passphrase-file @passphrase");
-        assertThat(Files.readString(getPath("backup"), StandardCharsets.ISO_8859_1)).doesNotContain("networks");
+        assertThat(Files.readString(getPath("backup"), StandardCharsets.ISO_8859_1))
+                .doesNotContain("networks");
         String restore = "restore --config @new/node.toml --input @backup";
 
         assertThat(runWithStatus(2, restore)).contains("give --passphrase-file");
@@ -210,7 +216,9 @@ class RestoreCommandTest extends MemberTestBase {
         startNode("first");
         stopNodes();
         assertThat(runWithStatus(2, RESTORE_FROM_KEY)).contains("holds no configuration");
-        Files.copy(getPath("log/federation.toml"), Files.createDirectory(getPath("new")).resolve("federation.toml"));
+        Files.copy(
+                getPath("log/federation.toml"),
+                Files.createDirectory(getPath("new")).resolve("federation.toml"));
 
         run(RESTORE_FROM_KEY + " --move");
         Files.delete(getPath("new/access.json"));
@@ -229,10 +237,13 @@ class RestoreCommandTest extends MemberTestBase {
         assertThat(runWithStatus(2, "recovery-key create --config @first/node.toml"))
                 .contains("already exists");
         run("recovery-key create --config @first/node.toml --output @later.key");
-        Files.copy(getPath("log/federation.toml"), Files.createDirectory(getPath("new")).resolve("federation.toml"));
+        Files.copy(
+                getPath("log/federation.toml"),
+                Files.createDirectory(getPath("new")).resolve("federation.toml"));
 
         assertThat(runWithStatus(1, RESTORE_FROM_KEY)).contains("current recovery key");
-        assertThat(run("restore --config @new/node.toml --input @later.key")).contains("earlier hosts are still listed");
+        assertThat(run("restore --config @new/node.toml --input @later.key"))
+                .contains("earlier hosts are still listed");
     }
 
     @ParameterizedTest

@@ -44,7 +44,8 @@ class SharedHostTest extends MemberTestBase {
         ProverGroup provers = launchNode("shared").getProvers();
         waitForState(provers.findProver(ASN), State.READY);
         waitForState(provers.findProver(OTHER_ASN), State.NO_POLICY);
-        assertThat(provers.findProver(ASN).getBudget().createReport().settings()).isEqualTo(LIMITS);
+        assertThat(provers.findProver(ASN).getBudget().createReport().settings())
+                .isEqualTo(LIMITS);
         assertThat(provers.findProver(OTHER_ASN).getBudget().createReport().settings())
                 .isEqualTo(BudgetSettings.DEFAULT);
         assertThat(listHosts(provers.findProver(ASN))).containsExactly(loadFingerprint("shared"));

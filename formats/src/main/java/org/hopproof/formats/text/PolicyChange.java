@@ -122,7 +122,9 @@ public final class PolicyChange {
         for (Map.Entry<String, JsonNode> field : object.properties()) {
             switch (field.getKey()) {
                 case "asn" -> checkOwner(JsonValues.readAsn("asn", field.getValue()), owner);
-                case "epoch", "version", "member" -> {} // Present in `policy show --json` and in a line of a policies file.
+                case "epoch",
+                        "version",
+                        "member" -> {} // Present in `policy show --json` and in a line of a policies file.
                 case UNREACHABLE_HOSTS -> {
                     if (object.hasNonNull(PolicyList.CUSTOMERS.getFieldName())) {
                         throw new BadInputException("the policy was read while a host was unreachable, so setting its"

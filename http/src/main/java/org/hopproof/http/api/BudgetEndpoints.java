@@ -40,7 +40,9 @@ final class BudgetEndpoints {
                 new Endpoint(HttpMethod.GET, "budget", Access.OPERATOR, BudgetEndpoints::readBudget),
                 createEndpoint(HttpMethod.POST, "budget/reset", request -> Ledgers.resetBudget()),
                 createEndpoint(
-                        HttpMethod.POST, "budget/block", request -> AccessChanges.setBlocked(readQuerier(request), true)),
+                        HttpMethod.POST,
+                        "budget/block",
+                        request -> AccessChanges.setBlocked(readQuerier(request), true)),
                 createEndpoint(
                         HttpMethod.POST,
                         "budget/unblock",
@@ -98,8 +100,7 @@ final class BudgetEndpoints {
         Duration overlap = overlapSeconds == null ? Budget.DEFAULT_OVERLAP : Duration.ofSeconds(overlapSeconds);
         return request.submitChange(AccessChanges.rotateTokenKey(overlap)).thenApply(receipt -> {
             LinkTokenList tokens = request.getNode().getBudget().exportLinkTokens(new int[0], false);
-            return new RotationResult(
-                    tokens.asn(), tokens.overlapEnd(), true);
+            return new RotationResult(tokens.asn(), tokens.overlapEnd(), true);
         });
     }
 }

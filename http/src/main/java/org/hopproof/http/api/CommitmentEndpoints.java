@@ -19,7 +19,8 @@ final class CommitmentEndpoints {
         return List.of(
                 createChange("sealing/enable", PolicyChanges.setSealing(true).andThen(NEW_EPOCH)),
                 createChange("sealing/disable", PolicyChanges.setSealing(false).andThen(NEW_EPOCH)),
-                createChange("policy/reset-claim", PolicyChanges.resetProviderClaim().andThen(NEW_EPOCH)));
+                createChange(
+                        "policy/reset-claim", PolicyChanges.resetProviderClaim().andThen(NEW_EPOCH)));
     }
 
     private static Endpoint createChange(String path, Change change) {

@@ -1,6 +1,5 @@
 package org.hopproof.http.api;
 
-
 import io.netty.handler.codec.http.HttpMethod;
 import java.io.IOException;
 import java.util.List;
@@ -65,7 +64,7 @@ final class ConflictEndpoints {
         Prover prover = request.getNode().getProver();
         // The log's record may have other credentials, so this change does not check the request's again.
         return prover.submitChange(Change.resolveConflict(Labels.parse(Side.class, "keep", keep) == Side.HOST))
-                .thenApplyAsync(
-                        receipt -> new Resolution(Asn.toLong(prover.getAsn()), receipt.epoch(), receipt.policyVersion()));
+                .thenApplyAsync(receipt ->
+                        new Resolution(Asn.toLong(prover.getAsn()), receipt.epoch(), receipt.policyVersion()));
     }
 }

@@ -132,7 +132,14 @@ final class Dispatcher {
     }
 
     void addOperation(HttpMethod method, String path, Access access, ExchangeFactory factory) {
-        addOperation(method, new Operation(path, access, (node, granted, credential, query, connection) -> factory.openExchange(node, granted, query, connection), null));
+        addOperation(
+                method,
+                new Operation(
+                        path,
+                        access,
+                        (node, granted, credential, query, connection) ->
+                                factory.openExchange(node, granted, query, connection),
+                        null));
     }
 
     private void addOperation(HttpMethod method, Operation operation) {
@@ -198,7 +205,8 @@ final class Dispatcher {
             throws ApiException {
         Node node = findOwner(owner -> hasMetricsCredential(owner, credential));
         connection.admitRequest(metricsQuota, () -> hasMetricsCredential(node, credential));
-        return Objects.requireNonNull(metricsFactory).openExchange(node, operation.access(), credential, query, connection);
+        return Objects.requireNonNull(metricsFactory)
+                .openExchange(node, operation.access(), credential, query, connection);
     }
 
     private static boolean hasMetricsCredential(Node node, String credential) {

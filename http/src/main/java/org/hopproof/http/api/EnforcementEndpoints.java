@@ -30,7 +30,7 @@ record EnforcementEndpoints(Host host, Enforcement enforcement, LeakTracker leak
     private static final long MATCH_TIMEOUT_SECONDS = 2;
     private static final int DEFAULT_LIMIT = 100;
     private static final int MAX_LIMIT = 5000;
-    
+
     /**
      * @param replicated always true, since the log holds the settings
      * @param mayBeOutdated whether the log has not confirmed the settings lately
@@ -129,7 +129,6 @@ record EnforcementEndpoints(Host host, Enforcement enforcement, LeakTracker leak
                         (first, second) -> first.thenCombine(second, Boolean::logicalOr));
     }
 
-
     List<RouterEnforcement> getRouterStatuses(int asn) {
         return enforcement.getRouters(asn).stream()
                 .flatMap(router -> router.listStatuses().stream())
@@ -147,7 +146,7 @@ record EnforcementEndpoints(Host host, Enforcement enforcement, LeakTracker leak
                 rules.getMaxUnroutedPrefixes(),
                 rules.getExemptions(),
                 true,
- Enforcement.lacksSettings(view) || !view.logView().isUsable(host.getClock()),
+                Enforcement.lacksSettings(view) || !view.logView().isUsable(host.getClock()),
                 getRouterStatuses(asn),
                 exemptionMatches);
     }

@@ -71,7 +71,7 @@ public record HostStatus(
                 directory.getMemberCount(),
                 directory.getHostCount());
         List<String> problems = findProblems(host, stalledLoopCount);
-        
+
         AspaStatus aspa = services.aspa().get();
         LeakStatus leaks = services.leaks().getStatus();
         Optional<String> cacheFailure = host.getProvers().findCacheFailure();
@@ -95,7 +95,7 @@ public record HostStatus(
                 labelCounts(ProverStatus.State.values(), host.getProvers().countByState()),
                 labelCounts(BudgetReport.Status.values(), host.getProvers().countBudgetsByStatus()),
                 transport,
- cacheFailure.isPresent(),
+                cacheFailure.isPresent(),
                 RouterSummary.read(host, services.routers().get()),
                 aspa,
                 leaks,

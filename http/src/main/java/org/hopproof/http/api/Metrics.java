@@ -31,7 +31,7 @@ final class Metrics {
         metrics.addHostMetrics(status);
         metrics.addVerifierMetrics(status.statistics().verifier());
         metrics.addTransportMetrics(status.transport());
-        
+
         metrics.addRouterMetrics(status.routers());
         enforcement.addMetrics(metrics.series);
         metrics.addLeakMetrics(status.leaks());
@@ -74,7 +74,10 @@ final class Metrics {
         series.addGauge("log_members", "Member networks in the directory.", log.memberCount());
         series.addGauge("log_hosts", "Hosts in the directory.", log.hostCount());
         series.addGauge("budgets", "Networks of this host, by budget state.", "state", status.budgetStates());
-        series.addGauge("cache_failed", "1 if the records cannot be saved to the data directory.", status.cacheFailed() ? 1 : 0);
+        series.addGauge(
+                "cache_failed",
+                "1 if the records cannot be saved to the data directory.",
+                status.cacheFailed() ? 1 : 0);
         series.addGauge("heap_used_bytes", "JVM heap in use.", runtime.totalMemory() - runtime.freeMemory());
         series.addGauge("heap_max_bytes", "JVM heap limit.", runtime.maxMemory());
         series.addCounter(
@@ -116,7 +119,6 @@ final class Metrics {
         series.addGauge("unreachable_members", "Members with no reachable host.", transport.unreachableNetworkCount());
         series.addCounter("rejected_messages", "Forged or repeated messages.", transport.rejectedMessageCount());
     }
-
 
     private void addRouterMetrics(RouterSummary routers) {
         Map<String, Integer> states = Map.of("established", routers.establishedCount(), "down", routers.downCount());

@@ -54,9 +54,8 @@ public record NetworkStatus(
         if (hosts.size() < 2) {
             return List.of();
         }
-        List<Fingerprint> bound = directory.findIndex(state.getAsn()) < 0
-                ? List.of()
-                : States.listBoundHosts(directory, state.getAsn());
+        List<Fingerprint> bound =
+                directory.findIndex(state.getAsn()) < 0 ? List.of() : States.listBoundHosts(directory, state.getAsn());
         return hosts.stream()
                 .map(host -> new Host(
                         HostChanges.findAddress(state, host), host, host.equals(localHost), bound.contains(host)))

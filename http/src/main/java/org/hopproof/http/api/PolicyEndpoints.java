@@ -225,7 +225,7 @@ record PolicyEndpoints(NodeServices services) {
                 .createObjectNode()
                 .put("asn", Asn.toLong(base.asn()))
                 .put("epoch", state.getCommitment().getEpoch())
-.put("version", state.getPolicy().getVersion())
+                .put("version", state.getPolicy().getVersion())
                 .put("dry_run", isDryRun);
         report.set("changes", PolicyChange.compare(base, changed).toJson());
         ObjectNode counts = report.putObject("counts");

@@ -15,7 +15,6 @@ import org.hopproof.prover.state.proto.Writer;
 final class RecordWarnings {
     private RecordWarnings() {}
 
-    
     static List<String> findWarnings(NetworkState state, Directory directory, HostFiles files) {
         Path recoveryKeyFile = files.keyDirectory().resolve(AccessFile.RECOVERY_KEY_NAME);
         List<String> warnings = new ArrayList<>();

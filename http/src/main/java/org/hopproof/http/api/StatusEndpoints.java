@@ -74,7 +74,6 @@ record StatusEndpoints(
         return counts;
     }
 
-
     /** Only the operator learns what the policy lacks. */
     private List<String> findRouterWarnings(ApiRequest request, List<RouterStatus> routers) {
         List<String> warnings = new ArrayList<>();
@@ -93,16 +92,15 @@ record StatusEndpoints(
                                         + " got no verdict, because their first AS is not the peer; the log names it. Add a transparent route server to 'route_servers'"));
         EnforcementEndpoints enforcement = new EnforcementEndpoints(host, services.enforcement(), services.leaks());
         int ownAsn = request.getNode().getAsn();
-        warnings.addAll(new EnforcementHealth(enforcement.getRouterStatuses(ownAsn))
-                .findWarnings());
+        warnings.addAll(new EnforcementHealth(enforcement.getRouterStatuses(ownAsn)).findWarnings());
         StateView view = request.getNode().getProver().getView();
-        if (Enforcement.lacksSettings(view) && !services.enforcement().getRouters(ownAsn).isEmpty()) {
+        if (Enforcement.lacksSettings(view)
+                && !services.enforcement().getRouters(ownAsn).isEmpty()) {
             warnings.add("this host lacks the current enforcement settings, so it rejects no route");
         }
         List<Long> unlisted =
                 RouterSummary.findUnlistedNeighbors(request.getNode().getProver(), routers);
-        if (!unlisted.isEmpty()
-                && isConfirmedOperator(request)) {
+        if (!unlisted.isEmpty() && isConfirmedOperator(request)) {
             String names = unlisted.stream()
                     .limit(MAX_NAMED_NEIGHBOR_COUNT)
                     .map(asn -> "AS" + asn)
@@ -171,7 +169,10 @@ record StatusEndpoints(
                 leaks.openIncidentCount(),
                 leaks.unknownIncidentCount(),
                 blockedHops,
-                state == null ? List.of() : NetworkStatus.listHosts(state, directory, host.getIdentity().getFingerprint()),
+                state == null
+                        ? List.of()
+                        : NetworkStatus.listHosts(
+                                state, directory, host.getIdentity().getFingerprint()),
                 true,
                 host.getProvers().getSealingStatus(node.getProver()),
                 routers.stream()

@@ -15,7 +15,8 @@ import org.junit.jupiter.api.Test;
 class HttpDiskFaultTest extends HttpTestBase {
     @Test
     void aHostWithoutAnyRecordShowsOnlyItsStateInTheMetrics() throws Exception {
-        waitUntil(() -> !Files.readString(directory.resolve(AccessFile.FILE_NAME)).contains("first_record"));
+        waitUntil(
+                () -> !Files.readString(directory.resolve(AccessFile.FILE_NAME)).contains("first_record"));
         fixture.close();
         Files.delete(directory.resolve(StateCache.FILE_NAME));
         fixture.log.setAvailable(false);
@@ -36,7 +37,8 @@ class HttpDiskFaultTest extends HttpTestBase {
         fixture.launchHost();
 
         for (String path : List.of("policy", "policy/history", "tokens", "budget", "enforcement")) {
-            assertThat(fixture.sendAsOperator("GET", path + "?allow_outdated=true", "").statusCode())
+            assertThat(fixture.sendAsOperator("GET", path + "?allow_outdated=true", "")
+                            .statusCode())
                     .as(path)
                     .isEqualTo(503);
         }

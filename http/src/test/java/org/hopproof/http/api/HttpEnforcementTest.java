@@ -59,7 +59,8 @@ class HttpEnforcementTest extends HttpTestBase {
         HttpResponse<String> response = fixture.sendAsOperator("GET", "enforcement", "");
         assertThat(response.statusCode()).isEqualTo(503);
         assertThat(response.body()).contains("--allow-outdated");
-        assertThat(fixture.sendAsOperator("GET", "enforcement?allow_outdated=true", "").body())
+        assertThat(fixture.sendAsOperator("GET", "enforcement?allow_outdated=true", "")
+                        .body())
                 .contains("\"mode\":\"enforce\"", "\"may_be_outdated\":true");
         assertThat(fixture.sendAsOperator("POST", "enforcement/release", "").statusCode())
                 .isEqualTo(200);

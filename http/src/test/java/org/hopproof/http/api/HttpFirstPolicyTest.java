@@ -43,7 +43,6 @@ class HttpFirstPolicyTest extends HttpTestBase {
                 .isEqualTo(new Policy(ASN, new int[] {64502}, new int[] {64501}, new int[] {64500}));
     }
 
-
     /** Calls the handler directly, so that the change is queued on return. */
     private CompletableFuture<?> patchPolicy(String body) throws IOException {
         Endpoint endpoint = new PolicyEndpoints(fixture.createServices())

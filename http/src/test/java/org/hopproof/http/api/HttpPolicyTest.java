@@ -88,7 +88,8 @@ class HttpPolicyTest extends HttpTestBase {
                 .map(entry -> entry.path("version") + " " + entry.path("peers") + " " + entry.path("customers"))
                 .containsExactly("3 [64501] [64999]", "2 [64501] []", "1 [] []");
 
-        assertThat(fixture.sendAsOperator("POST", "policy/rollback?version=4", "").body())
+        assertThat(fixture.sendAsOperator("POST", "policy/rollback?version=4", "")
+                        .body())
                 .contains("no policy version 4");
         assertThat(fixture.sendAsOperator("POST", "policy/rollback?version=1&expected_version=2", "")
                         .statusCode())
@@ -105,7 +106,8 @@ class HttpPolicyTest extends HttpTestBase {
     @Test
     void aPolicyThatWasReadCanBeWrittenBack() throws Exception {
         String policy = fixture.sendAsOperator("GET", "policy", "").body();
-        assertThat(fixture.sendAsOperator("PUT", "policy?expected_version=1", policy).body())
+        assertThat(fixture.sendAsOperator("PUT", "policy?expected_version=1", policy)
+                        .body())
                 .contains("\"version\":1", "\"changes\":{}");
     }
 

@@ -52,7 +52,9 @@ class HttpRollbackTest extends HttpTestBase {
         assertThat(client.getHostStatus().problems()).singleElement().asString().contains("AS64510", "policy set");
         assertThatThrownBy(() -> client.changePolicy(new PolicyChange().set(PolicyList.PROVIDERS, 64502)))
                 .hasMessageContaining("set providers, peers and customers together");
-        assertThat(client.sendPolicyChange(PolicyChange.replaceAll(current), false).path("epoch").asInt())
+        assertThat(client.sendPolicyChange(PolicyChange.replaceAll(current), false)
+                        .path("epoch")
+                        .asInt())
                 .isEqualTo(3);
         assertThat(client.getHostStatus().ready()).isTrue();
     }
@@ -74,7 +76,8 @@ class HttpRollbackTest extends HttpTestBase {
         assertThat(fixture.sendAsOperator("GET", "policy", "").statusCode()).isEqualTo(503);
         assertThat(client.get("conflict", JsonNode.class).path("differences"))
                 .hasToString("[{\"field\":\"customers\",\"only_host\":[\"AS64998\"],\"only_log\":[\"AS64999\"]}]");
-        assertThat(fixture.sendAsOperator("POST", "conflict/resolve", "{\"keep\": \"both\"}").statusCode())
+        assertThat(fixture.sendAsOperator("POST", "conflict/resolve", "{\"keep\": \"both\"}")
+                        .statusCode())
                 .isEqualTo(400);
 
         client.post("conflict/resolve", Map.of("keep", side), JsonNode.class);

@@ -116,7 +116,10 @@ class HttpStandbyTest {
         CompletableFuture<Void> delivery = standby.delaySyncResponse();
         int epoch = first.changePolicy("remove_peers = [64502]");
         delivery.completeOnTimeout(null, 500, TimeUnit.MILLISECONDS);
-        assertThat(standby.client.sendPolicyChange(new PolicyChange(), true).path("epoch").asInt())
+        assertThat(standby.client
+                        .sendPolicyChange(new PolicyChange(), true)
+                        .path("epoch")
+                        .asInt())
                 .isEqualTo(epoch);
     }
 
@@ -169,7 +172,9 @@ class HttpStandbyTest {
         }
         assertRefused(() -> standby.client.get("policy/suggestion", JsonNode.class), 503);
         assertRefused(() -> standby.client.sendPolicyChange(new PolicyChange(), true), 503);
-        assertThat(standby.client.get("policy?allow_outdated=true", JsonNode.class).path("peers"))
+        assertThat(standby.client
+                        .get("policy?allow_outdated=true", JsonNode.class)
+                        .path("peers"))
                 .isEmpty();
 
         // Another host may have replaced the credential by now.
@@ -219,7 +224,8 @@ class HttpStandbyTest {
         void startHost() throws Exception {
             Clock clock = new WallClock(() -> System.currentTimeMillis() + wallOffsetMillis);
             host = Host.start(
-                    new HostSettings(HostFiles.of(directory), identity, RelaySettings.LOOPBACK, 1, BudgetSettings.DEFAULT),
+                    new HostSettings(
+                            HostFiles.of(directory), identity, RelaySettings.LOOPBACK, 1, BudgetSettings.DEFAULT),
                     this,
                     new Environment(clock, Transport.Interceptor.NONE));
             host.whenReady().get(HttpFixture.TIMEOUT_SECONDS, TimeUnit.SECONDS);

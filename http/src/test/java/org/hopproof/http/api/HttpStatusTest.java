@@ -96,7 +96,9 @@ class HttpStatusTest extends HttpTestBase {
         waitUntil(() -> fixture.send("GET", "/health", null, "").statusCode(), status -> status == 503);
 
         assertThat(fixture.sendAsOperator("GET", "policy", "").statusCode()).isEqualTo(503);
-        assertThat(fixture.sendAsOperator("GET", "policy?allow_outdated=true", "").body()).contains("64502");
+        assertThat(fixture.sendAsOperator("GET", "policy?allow_outdated=true", "")
+                        .body())
+                .contains("64502");
     }
 
     @Test

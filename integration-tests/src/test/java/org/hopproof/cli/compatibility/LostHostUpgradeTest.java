@@ -61,8 +61,12 @@ class LostHostUpgradeTest {
         federation.runCommand("standby remove --address 127.87.1.2:18475" + config);
 
         startHost("as64502-standby", "AS64502: ready");
-        assertThat(Json.MAPPER.readTree(federation.runCommand("tokens export --json" + profile)).path("links"))
-                .isEqualTo(Json.MAPPER.readTree(directory.resolve("tokens.json").toFile()).path("links"));
+        assertThat(Json.MAPPER
+                        .readTree(federation.runCommand("tokens export --json" + profile))
+                        .path("links"))
+                .isEqualTo(Json.MAPPER
+                        .readTree(directory.resolve("tokens.json").toFile())
+                        .path("links"));
         assertThat(federation.runCommand("budget show --json" + profile)).contains("\"blocked_queriers\":[64507]");
         assertThat(federation.runCommand("enforcement show" + profile)).contains("report-only", "migration");
         assertThat(federation.runCommand("status --json" + profile)).contains("\"hosts\":[]");

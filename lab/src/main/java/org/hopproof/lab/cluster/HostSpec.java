@@ -1,7 +1,5 @@
 package org.hopproof.lab.cluster;
 
-import org.hopproof.prover.state.proto.NetworkState;
-import org.hopproof.prover.state.States;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import it.unimi.dsi.fastutil.HashCommon;
@@ -14,6 +12,8 @@ import org.hopproof.gateway.client.ClientProfile;
 import org.hopproof.log.directory.NetworkKeys;
 import org.hopproof.net.Address;
 import org.hopproof.net.Fingerprint;
+import org.hopproof.prover.state.States;
+import org.hopproof.prover.state.proto.NetworkState;
 
 /**
  * One provisioned host. The keys and credentials of its own networks derive from {@code secret}, which opens no other
@@ -38,16 +38,11 @@ public record HostSpec(
     private static final int DERIVATION_INPUT_LENGTH = 52;
 
     /** The public part of a host. */
-    public record Endpoint(
-            String name,
-            Address streamAddress,
-            Address httpAddress,
-            Fingerprint fingerprint) {}
+    public record Endpoint(String name, Address streamAddress, Address httpAddress, Fingerprint fingerprint) {}
 
     /** Returns the hosts of one of {@link #asns}: this one, then its standbys. */
     public List<Endpoint> listHosts(int asn) {
-        List<Endpoint> hosts = new ArrayList<>(
-                List.of(new Endpoint(name, streamAddress, httpAddress, fingerprint)));
+        List<Endpoint> hosts = new ArrayList<>(List.of(new Endpoint(name, streamAddress, httpAddress, fingerprint)));
         int offset = HashCommon.murmurHash3(asn) >>> 1;
         for (int standby = 0; standby < standbyCount; standby++) {
             hosts.add(standbyHosts.get((offset % standbyHosts.size() + standby) % standbyHosts.size()));

@@ -88,8 +88,8 @@ record LabInstaller(LabFiles files, LabOptions options) {
     /** Returns the number of networks that seal. */
     int installTopology(Topology topology, PortBlock ports) throws IOException {
         int hostCount = getHostCount(topology, options);
-        List<HostAddresses> hosts = Stream.generate(() -> new HostAddresses(
-                        takeAddress(ports), takeAddress(ports), takeAddress(ports)))
+        List<HostAddresses> hosts = Stream.generate(
+                        () -> new HostAddresses(takeAddress(ports), takeAddress(ports), takeAddress(ports)))
                 .limit(hostCount)
                 .toList();
         List<Address> replicas = Stream.generate(() -> takeAddress(ports))

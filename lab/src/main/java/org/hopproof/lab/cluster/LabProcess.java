@@ -1,7 +1,5 @@
 package org.hopproof.lab.cluster;
 
-import org.hopproof.prover.ProverStatus;
-import org.hopproof.daemon.NodeSupervisor;
 import io.netty.channel.EventLoop;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -15,6 +13,7 @@ import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.hopproof.daemon.NodeConfig;
 import org.hopproof.daemon.NodeDaemon;
+import org.hopproof.daemon.NodeSupervisor;
 import org.hopproof.lab.cluster.LabFiles.Report;
 import org.hopproof.log.directory.Directory;
 import org.hopproof.log.replica.LogReplica;
@@ -22,6 +21,7 @@ import org.hopproof.log.replica.ReplicaConfig;
 import org.hopproof.net.Environment;
 import org.hopproof.net.TaskGuard;
 import org.hopproof.node.Host;
+import org.hopproof.prover.ProverStatus;
 import org.hopproof.relay.RelayConfig;
 import org.hopproof.relay.RelayDaemon;
 import org.hopproof.relay.store.BundleStatistics;

@@ -1,8 +1,8 @@
 package org.hopproof.lab.cluster;
 
-import org.hopproof.prover.state.proto.NetworkState;
 import java.util.Arrays;
 import org.hopproof.prover.budget.BudgetState;
+import org.hopproof.prover.state.proto.NetworkState;
 
 /** Both halves of one network's token for one neighbor. A half of 0 is not attached. */
 public record LinkToken(long firstHalf, long secondHalf) {

@@ -1,10 +1,10 @@
 package org.hopproof.lab.cluster;
 
-import org.hopproof.prover.HostFiles;
 import java.io.IOException;
 import java.nio.file.Path;
 import org.hopproof.net.DurableFiles;
 import org.hopproof.net.Json;
+import org.hopproof.prover.HostFiles;
 
 /**
  * Everything that one process reads: configuration, keys and {@code data/}. All paths in it are relative, so it can be

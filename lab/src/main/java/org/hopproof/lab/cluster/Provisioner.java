@@ -1,13 +1,5 @@
 package org.hopproof.lab.cluster;
 
-import org.hopproof.prover.state.proto.Writer;
-import org.hopproof.prover.state.proto.NetworkState;
-import org.hopproof.prover.state.WriterKey;
-import org.hopproof.prover.state.States;
-import org.hopproof.prover.state.PolicyChanges;
-import org.hopproof.prover.state.AccessFile;
-import java.util.stream.Collectors;
-import java.util.Objects;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -16,8 +8,10 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.hopproof.core.BadInputException;
@@ -35,6 +29,12 @@ import org.hopproof.net.DurableFiles;
 import org.hopproof.net.Fingerprint;
 import org.hopproof.net.HostRecord;
 import org.hopproof.net.Identity;
+import org.hopproof.prover.state.AccessFile;
+import org.hopproof.prover.state.PolicyChanges;
+import org.hopproof.prover.state.States;
+import org.hopproof.prover.state.WriterKey;
+import org.hopproof.prover.state.proto.NetworkState;
+import org.hopproof.prover.state.proto.Writer;
 import org.hopproof.relay.RelayConfig;
 import org.jspecify.annotations.Nullable;
 
@@ -97,8 +97,8 @@ public record Provisioner(
                 .toList();
         List<HostSpec> hosts = createHostSpecs(hostAddresses, relayPlan.hostSites(), identities, asnsByHost);
         List<NodeConfig> configs = IntStream.range(0, hosts.size())
-                .mapToObj(index ->
-                        createHostConfig(hosts.get(index), relayPlan.relaysByHost().get(index)))
+                .mapToObj(index -> createHostConfig(
+                        hosts.get(index), relayPlan.relaysByHost().get(index)))
                 .toList();
         Map<Fingerprint, List<AccessFile.Network>> networks = createNetworks(hosts, identities, configs);
         IntStream.range(0, hosts.size()).parallel().forEach(index -> {

@@ -1,20 +1,20 @@
 package org.hopproof.lab.workload;
 
-import org.hopproof.prover.state.proto.NetworkState;
-import org.hopproof.prover.state.States;
-import org.hopproof.lab.cluster.CachedRecords;
-import org.hopproof.core.path.Asn;
-import java.util.Optional;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
 import org.hopproof.core.BadInputException;
+import org.hopproof.core.path.Asn;
 import org.hopproof.core.policy.Policy;
+import org.hopproof.lab.cluster.CachedRecords;
 import org.hopproof.lab.cluster.Lab;
 import org.hopproof.lab.cluster.LinkToken;
+import org.hopproof.prover.state.States;
+import org.hopproof.prover.state.proto.NetworkState;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

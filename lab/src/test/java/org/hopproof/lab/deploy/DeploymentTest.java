@@ -1,7 +1,5 @@
 package org.hopproof.lab.deploy;
 
-import org.hopproof.prover.state.NetworkOrigin;
-import org.hopproof.prover.state.AccessFile;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -32,6 +30,8 @@ import org.hopproof.lab.topology.Topology;
 import org.hopproof.lab.topology.TopologyGenerator;
 import org.hopproof.net.Address;
 import org.hopproof.net.Json;
+import org.hopproof.prover.state.AccessFile;
+import org.hopproof.prover.state.NetworkOrigin;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;

@@ -1,7 +1,5 @@
 package org.hopproof.lab.simulation;
 
-import org.hopproof.transport.HostTransport;
-import org.hopproof.prover.HostFiles;
 import io.netty.channel.EventLoop;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -16,6 +14,7 @@ import org.hopproof.log.client.InMemoryLog;
 import org.hopproof.log.client.LogMirror;
 import org.hopproof.log.directory.Commands;
 import org.hopproof.log.directory.HostRoute;
+import org.hopproof.prover.HostFiles;
 import org.hopproof.prover.ProverGroup;
 import org.hopproof.prover.budget.Budget;
 import org.hopproof.prover.budget.BudgetSettings;
@@ -23,6 +22,7 @@ import org.hopproof.prover.store.Provisioning;
 import org.hopproof.relay.link.QueueBudget;
 import org.hopproof.transport.BundlePublisher;
 import org.hopproof.transport.Endpoint;
+import org.hopproof.transport.HostTransport;
 import org.hopproof.verifier.Verifier;
 import org.hopproof.verifier.VerifierGroup;
 

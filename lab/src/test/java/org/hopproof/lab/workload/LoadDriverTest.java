@@ -1,6 +1,5 @@
 package org.hopproof.lab.workload;
 
-import org.hopproof.prover.state.AccessChanges;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -37,6 +36,7 @@ import org.hopproof.net.TestAddresses;
 import org.hopproof.net.Transport;
 import org.hopproof.node.Host;
 import org.hopproof.prover.budget.BudgetSettings;
+import org.hopproof.prover.state.AccessChanges;
 import org.hopproof.verifier.Verifier;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -238,14 +238,17 @@ class LoadDriverTest {
         for (int asn : new int[] {1, 4}) {
             daemon.getHost()
                     .findNode(asn)
-                    .getProver().submitChange(AccessChanges.setLimits(new BudgetSettings(0, 1, null)))
+                    .getProver()
+                    .submitChange(AccessChanges.setLimits(new BudgetSettings(0, 1, null)))
                     .join();
         }
         Workload plain = new TestWorkload(2, Operation.VERIFY);
         Workload withTokens = new LinkTokenWorkload(
                 plain,
                 (asn, neighbor) -> LinkToken.derive(
-                        federation.getNetworks().get(asn - 1).createRecord(null).toBuilder().setIsSealingEnabled(false).build(),
+                        federation.getNetworks().get(asn - 1).createRecord(null).toBuilder()
+                                .setIsSealingEnabled(false)
+                                .build(),
                         neighbor)[0]);
         try (LoadDriver driver = LoadDriver.connect(federation.getProfiles(), 1)) {
             assertThat(driver.run(plain, () -> ResultInspector.NONE).getCount(Verdict.VALID))

@@ -147,7 +147,8 @@ public final class LogMirror implements AutoCloseable {
         List<CompletableFuture<LogView>> batch = new ArrayList<>();
         try {
             for (long pollNanos = System.nanoTime(); !isClosed; ) {
-                long intervalNanos = TimeUnit.MILLISECONDS.toNanos(getIntervalMillis(view.directory().getHostCount()));
+                long intervalNanos = TimeUnit.MILLISECONDS.toNanos(
+                        getIntervalMillis(view.directory().getHostCount()));
                 if (System.nanoTime() - pollNanos >= 0) {
                     syncOnce(List.of());
                     pollNanos += ((System.nanoTime() - pollNanos) / intervalNanos + 1) * intervalNanos;

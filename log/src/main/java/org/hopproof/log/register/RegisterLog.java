@@ -58,7 +58,8 @@ public final class RegisterLog {
         Map<Integer, RegisterRead> changes = new HashMap<>();
         for (RegisterQuery query : queries) {
             // A reader that has a lost ciphertext is told too, so that it writes the record again.
-            RegisterQuery effective = ciphertexts.containsKey(query.knownHash()) ? query : new RegisterQuery(query.asn(), null);
+            RegisterQuery effective =
+                    ciphertexts.containsKey(query.knownHash()) ? query : new RegisterQuery(query.asn(), null);
             RegisterRead read = state.readRegister(reader, effective, register -> ciphertexts.get(register.hash()));
             if (read != null) {
                 changes.put(query.asn(), read);

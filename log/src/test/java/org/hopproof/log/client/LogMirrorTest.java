@@ -149,11 +149,13 @@ class LogMirrorTest {
     void requestedSyncsDoNotReplaceThePeriodicOnes() {
         try (LogMirror mirror = LogMirror.start(client, clock)) {
             AtomicBoolean isDone = new AtomicBoolean();
-            CompletableFuture<Void> requester = CompletableFuture.runAsync(() -> {
-                while (!isDone.get()) {
-                    mirror.syncNow().join();
-                }
-            }, task -> new Thread(task).start());
+            CompletableFuture<Void> requester = CompletableFuture.runAsync(
+                    () -> {
+                        while (!isDone.get()) {
+                            mirror.syncNow().join();
+                        }
+                    },
+                    task -> new Thread(task).start());
             waitUntil(() -> pollCount.get() >= 3);
             isDone.set(true);
             requester.join();

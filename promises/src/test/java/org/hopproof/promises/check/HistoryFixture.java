@@ -136,8 +136,7 @@ abstract class HistoryFixture {
         peers.addAll(peerMarkers);
         Set<Integer> customers = Topology.getNetwork(host.asn()).getCustomers();
         customerMarkers.forEach(marker -> customers.add(marker + 1));
-        return new PolicyRead(
-                host, timeMs, timeMs + 1, epoch, getProviders(host.asn(), epoch), peers, customers);
+        return new PolicyRead(host, timeMs, timeMs + 1, epoch, getProviders(host.asn(), epoch), peers, customers);
     }
 
     static Change createChange(int marker, Set<Integer> providers, long timeMs, int status, int epoch) {

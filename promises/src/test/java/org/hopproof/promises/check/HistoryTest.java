@@ -325,8 +325,7 @@ class HistoryTest extends HistoryFixture {
     @Test
     void rejectsChangeWithoutItsProviders() {
         events.replaceAll(event -> event instanceof PolicyRead read && read.epoch() == 3
-                ? new PolicyRead(
-                        HOST, read.sentMs(), read.receivedMs(), 3, Set.of(), read.peers(), read.customers())
+                ? new PolicyRead(HOST, read.sentMs(), read.receivedMs(), 3, Set.of(), read.peers(), read.customers())
                 : event);
         assertViolation("the providers are not those of the last change", Promise.CHANGE_ATOMICITY);
     }

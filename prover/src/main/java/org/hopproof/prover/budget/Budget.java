@@ -42,7 +42,12 @@ public final class Budget {
     private volatile long coarseWallMillis;
 
     /** See {@link SharedLimiter} for {@code writer} and {@code timeoutExecutor}. */
-    public Budget(int asn, Fingerprint host, Function<Change, CompletableFuture<?>> writer, Executor timeoutExecutor, Clock clock) {
+    public Budget(
+            int asn,
+            Fingerprint host,
+            Function<Change, CompletableFuture<?>> writer,
+            Executor timeoutExecutor,
+            Clock clock) {
         this.asn = asn;
         this.clock = clock;
         limiter = new SharedLimiter(host, writer, timeoutExecutor);
@@ -179,7 +184,7 @@ public final class Budget {
     }
 
     public BudgetReport createReport() {
-        return limiter.createReport( refusedCount.sum());
+        return limiter.createReport(refusedCount.sum());
     }
 
     /** Returns the current link token for {@code neighbor}, or 0 if the policy does not list it. */

@@ -33,7 +33,7 @@ public record BudgetReport(
         NEAR_LIMIT,
         EXHAUSTED,
         TOKENS_ONLY,
-        
+
         /** The log has not acknowledged a charge; refusing until it has. */
         CHECKPOINT_OVERDUE
     }

@@ -183,7 +183,8 @@ public final class SharedLimiter {
             int chargeMask =
                     BudgetState.getChargeableMask(subjectHash) & ~ConstantTime.getContainsMask(freeSubjects, subject);
             if (checkOpen(querier, admission) && chargeMask != 0) {
-                awaitRecord(pendingCharges, querier, subject, Ledgers.chargeSubject(querier, subject, limits), admission);
+                awaitRecord(
+                        pendingCharges, querier, subject, Ledgers.chargeSubject(querier, subject, limits), admission);
             }
         }
     }

@@ -159,8 +159,9 @@ public final class NetworkImport implements NetworkOrigin {
         if (authority == Authority.COMMITTER
                 && committerIndex >= 0
                 && committerIndex != directory.findHostIndex(localHost)) {
-            throw new BadInputException("host " + directory.getHostFingerprint(committerIndex)
-                    + " has made the last change and must be upgraded first; if it is gone, stop this node and run 'hopproof standby import'");
+            throw new BadInputException(
+                    "host " + directory.getHostFingerprint(committerIndex)
+                            + " has made the last change and must be upgraded first; if it is gone, stop this node and run 'hopproof standby import'");
         }
         long sequence = directory.getSecuritySequence(index);
         OldSecrets pending = network.pendingSecrets();
@@ -195,7 +196,8 @@ public final class NetworkImport implements NetworkOrigin {
             state = HostChanges.putWriter(state, createEnrollmentEntry(host));
         }
         for (HostRecord host : secrets.hostRecords()) {
-            state = HostChanges.putAddress(state, host.fingerprint(), host.address().toString());
+            state = HostChanges.putAddress(
+                    state, host.fingerprint(), host.address().toString());
         }
         // A host that was ever removed or replaced knows the keys from which this one derives.
         if (directory.getBindingCount(index) == bound.size() && hosts.containsAll(bound)) {

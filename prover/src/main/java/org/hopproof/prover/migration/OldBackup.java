@@ -77,7 +77,6 @@ public record OldBackup(
                 content.budgetSettings);
     }
 
-
     private static @Nullable Fingerprint readFingerprint(byte @Nullable [] pem) {
         if (pem == null) {
             return null;

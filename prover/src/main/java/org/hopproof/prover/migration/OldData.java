@@ -95,5 +95,5 @@ public final class OldData {
                 DurableFiles.syncPath(dataDirectory);
             }
         }
-        }
+    }
 }

@@ -89,8 +89,8 @@ public final class OldHost {
     /** Reads the files of the stopped host {@code fingerprint}. A damaged ledger counts as spent; other damage is an error. */
     public static OldHost load(Path dataDirectory, Fingerprint fingerprint) throws IOException {
         if (Files.exists(dataDirectory.resolve(UNFINISHED_RESTORE_NAME))) {
-            throw new BadInputException(
-                    "a restore into " + dataDirectory + " has not finished; repeat it with 'hopproof restore --replace'");
+            throw new BadInputException("a restore into " + dataDirectory
+                    + " has not finished; repeat it with 'hopproof restore --replace'");
         }
         Map<String, byte[]> ledgerFiles = new HashMap<>();
         if (Files.isDirectory(dataDirectory.resolve(LEDGER_DIRECTORY))) {

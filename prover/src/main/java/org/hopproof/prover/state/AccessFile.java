@@ -27,6 +27,7 @@ import org.jspecify.annotations.Nullable;
 public record AccessFile(int version, byte @Nullable [] keySeed, List<Network> networks) {
     /** The name under which {@code init} writes the recovery key, beside the host's own file. */
     public static final String RECOVERY_KEY_NAME = "recovery.key";
+
     public static final String FILE_NAME = "access.json";
 
     private static final int VERSION = 1;

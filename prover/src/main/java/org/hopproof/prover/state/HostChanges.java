@@ -27,7 +27,8 @@ public final class HostChanges {
         return Change.of((state, context) -> {
             checkIsHost(state, replaced);
             String address = findAddress(state, replaced);
-            NetworkState updated = putHost(state, host, writer -> States.getFingerprint(writer).equals(replaced));
+            NetworkState updated =
+                    putHost(state, host, writer -> States.getFingerprint(writer).equals(replaced));
             return address == null ? updated : putAddress(updated, host.getFingerprint(), address);
         });
     }
@@ -64,7 +65,9 @@ public final class HostChanges {
     /** Names {@code host} by {@code address}, if the record lists it. */
     public static NetworkState putAddress(NetworkState state, Fingerprint host, String address) {
         return States.listHosts(state).contains(host)
-                ? state.toBuilder().putHostAddresses(getAddressKey(host), address).build()
+                ? state.toBuilder()
+                        .putHostAddresses(getAddressKey(host), address)
+                        .build()
                 : state;
     }
 

@@ -38,7 +38,8 @@ public final class Ledgers {
             if (isFree(state, subject)) {
                 return state;
             }
-            BudgetSettings limits = States.getLimits(state).guessLimit() == 0 ? admittedLimits : States.getLimits(state);
+            BudgetSettings limits =
+                    States.getLimits(state).guessLimit() == 0 ? admittedLimits : States.getLimits(state);
             long nowMillis = state.getLedger().getClockMillis();
             Map<Integer, Long> refillEnds = mapRefillEnds(state.getLedger());
             for (int bucket : new int[] {ALL_QUERIERS, querier}) {

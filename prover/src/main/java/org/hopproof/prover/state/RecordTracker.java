@@ -123,7 +123,9 @@ final class RecordTracker {
             isCiphertextLost = false;
             register = decodeRegister(present.hash(), present.ciphertext());
             adoptRecord(present.ciphertext());
-        } else if (read instanceof RegisterRead.Unreadable lost && register.record != null && lost.hash().equals(register.hash)) {
+        } else if (read instanceof RegisterRead.Unreadable lost
+                && register.record != null
+                && lost.hash().equals(register.hash)) {
             isCiphertextLost = true;
         } else if (read instanceof RegisterRead.Unreadable lost) {
             knownHash = null;

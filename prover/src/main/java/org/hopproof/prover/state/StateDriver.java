@@ -349,7 +349,9 @@ public final class StateDriver implements AutoCloseable {
             return networks.values();
         }
         Set<StateSynchronizer> visited = new LinkedHashSet<>(active);
-        Stream.concat(changedAsns.stream(), view.directory().findChangedAsns(directory).intStream().boxed())
+        Stream.concat(
+                        changedAsns.stream(),
+                        view.directory().findChangedAsns(directory).intStream().boxed())
                 .map(networks::get)
                 .filter(Objects::nonNull)
                 .forEach(visited::add);

@@ -10,10 +10,12 @@ public enum StateStatus {
     ACCESS_DENIED(
             "the log refuses this host, so its networks are not admitted yet, were revoked, or no longer list it"),
     NO_RECORD("the log has no record of this network, and this host cannot create it"),
-    REMOVED("the network's record does not list this host; to run it here, stop the node and run 'hopproof restore' with the recovery key"),
+    REMOVED(
+            "the network's record does not list this host; to run it here, stop the node and run 'hopproof restore' with the recovery key"),
     CONFLICT("the log has lost a change that this host has, and has accepted another since; compare the two with"
             + " 'hopproof conflict show', and keep one with 'hopproof conflict resolve'"),
-    UNREADABLE("this host cannot read the log's record; if no other host can, run 'hopproof conflict resolve --keep host'"),
+    UNREADABLE(
+            "this host cannot read the log's record; if no other host can, run 'hopproof conflict resolve --keep host'"),
     NEWER_FORMAT("a later version of hopproof has written the network's record; upgrade this host"),
     COMMITMENT_LOST("the directory has a later epoch than any record that this host knows, as after a forced recovery;"
             + " start the network's other hosts, or run 'hopproof policy set' with the current policy"),

@@ -94,7 +94,12 @@ public final class StateSynchronizer {
                         .setConfiguredLimits(States.toLimits(limits))
                         .build();
         author = new WriteDraft.Author(
-                writer, origin, cipher, new CommandPlanner(epochs, limits == null ? null : fingerprint), ownEntry, writer.random().nextInt());
+                writer,
+                origin,
+                cipher,
+                new CommandPlanner(epochs, limits == null ? null : fingerprint),
+                ownEntry,
+                writer.random().nextInt());
         tracker = new RecordTracker(writer, origin, cipher, epochs, cached);
         queue = new ChangeQueue(origin.asn());
         epochTimer = new EpochTimer(writer.clock(), writer.random());
@@ -159,7 +164,8 @@ public final class StateSynchronizer {
         hasDifference = writer.isHost()
                 && content != null
                 && acceptsChanges(status)
-                && (!tracker.isCacheLogged() || tracker.isCiphertextLost()
+                && (!tracker.isCacheLogged()
+                        || tracker.isCiphertextLost()
                         || !content.state.getWritersList().contains(author.ownEntry())
                         || author.planner().hasDifference(content, logView.directory()));
         return tracker.takeUnsavedCiphertext();
@@ -297,7 +303,8 @@ public final class StateSynchronizer {
         } else if (write.hasUnlistedNeighbor
                 && !draft.requests.stream()
                         .allMatch(request -> request.isCharge() || request.precedesSync(syncNumber))) {
-            // A missing leaf and a suspended claim last, so they must not rest on a directory that lacks a listing from before the request.
+            // A missing leaf and a suspended claim last, so they must not rest on a directory that lacks a listing from
+            // before the request.
             awaitSync();
             return null;
         } else if (write != repeatableWrite) {

@@ -120,7 +120,11 @@ public final class WriteDraft {
                 author.planner.planCommands(state, duties.isEpochDue, duties.hasRotationPropagated, context);
         long writerName = WriteIds.selectWriterName(writer, state);
         NetworkState next = StateCipher.assignPaddedLength(
-                WriteIds.addWrite(plan.state(), writerName, author.ownEntry == null ? null : author.runId, writer.random().nextLong()),
+                WriteIds.addWrite(
+                        plan.state(),
+                        writerName,
+                        author.ownEntry == null ? null : author.runId,
+                        writer.random().nextLong()),
                 base.logged == null ? 0 : base.logged.state.getPaddedLength());
         Map<Request, Change.Receipt> receipts = new LinkedHashMap<>();
         versions.forEach((request, version) -> receipts.put(
@@ -151,8 +155,8 @@ public final class WriteDraft {
         return (next.getIsClaimSuspended() && !previous.getIsClaimSuspended())
                 || (next.getCommitment().getEpoch() != previous.getCommitment().getEpoch()
                         && IntStream.of(States.getPolicy(next).getNeighbors())
-                                .anyMatch(neighbor ->
-                                        base.directory.findIndex(neighbor) < 0 && !States.isNeighbor(previous, neighbor)));
+                                .anyMatch(neighbor -> base.directory.findIndex(neighbor) < 0
+                                        && !States.isNeighbor(previous, neighbor)));
     }
 
     private NetworkState resolveConflict(NetworkState cached) {

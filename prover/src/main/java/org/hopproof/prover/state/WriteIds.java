@@ -85,7 +85,9 @@ final class WriteIds {
 
     private static WriteId selectIncluding(WriteId first, WriteId second) {
         WriteId later = first.getCounter() >= second.getCounter() ? first : second;
-        return includes(later, first) && includes(later, second) ? later : incrementCounter(later).clearRuns().build();
+        return includes(later, first) && includes(later, second)
+                ? later
+                : incrementCounter(later).clearRuns().build();
     }
 
     private static WriteId.Builder incrementCounter(WriteId id) {

@@ -54,9 +54,10 @@ public final class Provisioning {
                 .toList();
         List<AccessFile.Network> entries = IntStream.range(0, networks.size())
                 .parallel()
-                .mapToObj(index -> AccessFile.Network.ofNew(networks.get(index).createRecord(initialPolicies.get(index)).toBuilder()
-                        .setIsSealingEnabled(isSealing)
-                        .build()))
+                .mapToObj(index -> AccessFile.Network.ofNew(
+                        networks.get(index).createRecord(initialPolicies.get(index)).toBuilder()
+                                .setIsSealingEnabled(isSealing)
+                                .build()))
                 .toList();
         DurableFiles.createSecretDirectory(keyDirectory);
         AccessFile.createForHost(entries).save(keyDirectory.resolve(AccessFile.FILE_NAME));

@@ -16,7 +16,7 @@ import org.hopproof.transport.Question;
 import org.hopproof.transport.Refusal;
 
 /** One network's budget on a real record, with clocks that the test steps. */
-final class BudgetFixture   {
+final class BudgetFixture {
     static final int NETWORK = 64500;
     static final int PROVIDER = 1;
     static final int PEER = 11;
@@ -59,7 +59,8 @@ final class BudgetFixture   {
 
     void start(BudgetSettings settings) {
         host = new TestNetwork(settings).host;
-        host.applyChange(Change.of((state, context) -> state.toBuilder().setBudget(INITIAL_STATE.toConfig()).build())
+        host.applyChange(Change.of((state, context) ->
+                        state.toBuilder().setBudget(INITIAL_STATE.toConfig()).build())
                 .andThen(PolicyChanges.setPolicy(POLICY, null)));
         restart();
     }

@@ -90,7 +90,7 @@ class BudgetTest extends BudgetTestBase {
     @Test
     void freeQuestionWaitsForAChargeInProgress() throws Exception {
         fixture.start(BudgetSettings.DEFAULT);
-        
+
         Admission free = new Admission();
         Thread querier = new Thread(() -> fixture.budget.admit(
                 BudgetFixture.createQuestion(QUERIER, FREE_NON_NEIGHBOR), BudgetFixture.POLICY, false, free));
@@ -144,7 +144,8 @@ class BudgetTest extends BudgetTestBase {
     @Test
     void formerNeighborStaysFree() {
         fixture.start(BudgetSettings.DEFAULT);
-        fixture.applyChange(PolicyChanges.setPolicy(new Policy(NETWORK, new int[0], new int[] {CHARGEABLE[0]}, new int[0]), null));
+        fixture.applyChange(
+                PolicyChanges.setPolicy(new Policy(NETWORK, new int[0], new int[] {CHARGEABLE[0]}, new int[0]), null));
         fixture.applyChange(PolicyChanges.setPolicy(BudgetFixture.POLICY, null));
         fixture.applyChange(Ledgers.resetBudget());
         fixture.advanceTime(Duration.ofDays(400));
@@ -197,8 +198,7 @@ class BudgetTest extends BudgetTestBase {
                 IntStream.range(2, 6).forEach(index -> fixture.sendQuestion(QUERIER, CHARGEABLE[index]));
             case "shared_limit" ->
                 IntStream.range(2, 9).forEach(index -> fixture.sendQuestion(index, CHARGEABLE[index]));
-            case "tokens_only" ->
-                fixture.applyChange(AccessChanges.setLimits(new BudgetSettings(0, 16, 1)));
+            case "tokens_only" -> fixture.applyChange(AccessChanges.setLimits(new BudgetSettings(0, 16, 1)));
             case "blocked" -> fixture.applyChange(AccessChanges.setBlocked(QUERIER, true));
             case "lost" -> fixture.applyChange(Change.of((state, context) -> Ledgers.markSpent(state)));
             default -> {}

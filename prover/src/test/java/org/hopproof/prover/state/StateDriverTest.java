@@ -26,7 +26,6 @@ import java.util.stream.IntStream;
 import org.hopproof.core.policy.Policy;
 import org.hopproof.log.client.RemoteLogClient;
 import org.hopproof.log.directory.Commands;
-import org.hopproof.log.directory.Directory;
 import org.hopproof.log.directory.Federation;
 import org.hopproof.log.directory.NetworkKeys;
 import org.hopproof.log.directory.SigningKey;

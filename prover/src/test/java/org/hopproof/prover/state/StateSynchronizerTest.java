@@ -101,9 +101,11 @@ class StateSynchronizerTest {
 
     @Test
     void hostThatHasALostCiphertextKeepsServingAndWritesItAgain() {
-        SteppedWriter added = new SteppedWriter(network.log, TestNetwork.generateKey(), network.origin, BudgetSettings.DEFAULT);
+        SteppedWriter added =
+                new SteppedWriter(network.log, TestNetwork.generateKey(), network.origin, BudgetSettings.DEFAULT);
         host.applyChange(HostChanges.addHost(added.key));
-        network.log.loseCiphertext(network.log.getState().registers().findRegister(ASN).hash());
+        network.log.loseCiphertext(
+                network.log.getState().registers().findRegister(ASN).hash());
         assertThat(added.runUntilIdle()).isEqualTo(StateStatus.UNREADABLE);
 
         host.listener = view -> assertThat(view.status()).isEqualTo(StateStatus.READY);

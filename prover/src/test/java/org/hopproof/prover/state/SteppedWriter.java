@@ -31,12 +31,7 @@ public final class SteppedWriter implements Clock {
         this.log = log;
         this.key = key;
         LocalWriter writer = new LocalWriter(
-                log.getState().directory().getFederation(),
-                key,
-                limits,
-                HashScheme.CURRENT,
-                this,
-                new SecureRandom());
+                log.getState().directory().getFederation(), key, limits, HashScheme.CURRENT, this, new SecureRandom());
         synchronizer = new StateSynchronizer(writer, origin, null, newView -> {
             view = newView;
             listener.accept(newView);

@@ -112,7 +112,7 @@ class EnforcementTest {
 
         @Override
         public CompletableFuture<Void> applyRules(EnforcementRules newRules) {
- rules = newRules;
+            rules = newRules;
             return CompletableFuture.completedFuture(null);
         }
 
@@ -136,5 +136,4 @@ class EnforcementTest {
             throw new UnsupportedOperationException();
         }
     }
-
 }

@@ -119,7 +119,9 @@ final class LyingProver implements AutoCloseable {
                 directory.getCurrentShape(),
                 row.getCommitment().getLeafCount(),
                 row.getCommitment().getSeed().toByteArray(),
-                IntStream.of(providerIndices).filter(provider -> provider != index).toArray(),
+                IntStream.of(providerIndices)
+                        .filter(provider -> provider != index)
+                        .toArray(),
                 peerIndices,
                 row.getCommitment().getHasProviderClaim());
         return TieredTree.build(spec, directory::getAsn, TieredTree.LARGE_SUBTREE_HEIGHT);

@@ -1,6 +1,5 @@
 package org.hopproof.lab.history.run;
 
-import org.hopproof.lab.cluster.ProcessDirectory;
 import java.io.IOException;
 import java.util.Objects;
 import java.util.function.UnaryOperator;
@@ -8,6 +7,7 @@ import org.hopproof.core.policy.Policy;
 import org.hopproof.lab.cluster.HostSpec;
 import org.hopproof.lab.cluster.Lab;
 import org.hopproof.lab.cluster.MemberEndpoint;
+import org.hopproof.lab.cluster.ProcessDirectory;
 import org.hopproof.lab.history.Event;
 import org.hopproof.lab.history.HistoryWriter;
 import org.hopproof.net.Clock;
