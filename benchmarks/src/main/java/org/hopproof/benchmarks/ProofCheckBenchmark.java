@@ -79,7 +79,7 @@ public class ProofCheckBenchmark extends Microbenchmark {
                         sealed.length);
                 offset += sealed.length;
             }
-            checkMask(batch.openAnswers());
+            checkMask(batch.checkAnswers());
         }
     }
 

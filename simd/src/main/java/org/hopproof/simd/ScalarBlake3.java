@@ -2,11 +2,17 @@ package org.hopproof.simd;
 
 import static java.lang.Integer.rotateRight;
 
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+
 /**
  * BLAKE3's compression function for one input. It needs no Vector API. The mixing function is written out, because
  * every variant that kept the state in an array was slower; see journal/commitment-format-2.md.
  */
 public final class ScalarBlake3 {
+    static final VarHandle LONG = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+
     private static final int ROUND_COUNT = 7;
     private static final int[] PERMUTATION = {2, 6, 3, 10, 7, 0, 4, 13, 1, 11, 12, 5, 9, 14, 15, 8};
 
@@ -21,14 +27,35 @@ public final class ScalarBlake3 {
         return schedule;
     }
 
+    /** Writes the little-endian words of {@code length} bytes, a multiple of 8, to {@code words}. */
+    public static void readWords(byte[] bytes, int offset, int length, int[] words) {
+        for (int index = 0; index < length / Long.BYTES; index++) {
+            long pair = (long) LONG.get(bytes, offset + index * Long.BYTES);
+            words[2 * index] = (int) pair;
+            words[2 * index + 1] = (int) (pair >>> Integer.SIZE);
+        }
+    }
+
     /**
-     * Writes the first 8 words of {@code hashes} and of {@code siblings} to {@code message}, without a branch. The hash
-     * comes first if {@code rightMasks[0]} is 0, and second if it is -1.
+     * Prepares the compression of a tree node, without a branch. The message becomes the first 8 words of {@code hashes} and
+     * the sibling, which is the XOR of 8 words of {@code siblings} and of {@code pads}. The hash comes second if the
+     * position, at {@code positionIndex} of {@code state}, is odd. That position becomes the parent's.
      */
-    public static void orderChildren(int[] hashes, int[] siblings, int[] rightMasks, int[] message) {
-        int hashIndex = rightMasks[0] & 8;
-        System.arraycopy(hashes, 0, message, hashIndex, 8);
-        System.arraycopy(siblings, 0, message, 8 - hashIndex, 8);
+    public static void orderChildren(
+            int[] hashes,
+            int[] siblings,
+            int siblingOffset,
+            int[] pads,
+            int padOffset,
+            int[] state,
+            int positionIndex,
+            int[] message) {
+        int hashIndex = (state[positionIndex] & 1) * 8;
+        state[positionIndex] >>>= 1;
+        for (int word = 0; word < 8; word++) {
+            message[hashIndex + word] = hashes[word];
+            message[8 - hashIndex + word] = siblings[siblingOffset + word] ^ pads[padOffset + word];
+        }
     }
 
     /**

@@ -1,6 +1,9 @@
 package org.hopproof.simd;
 
 import static jdk.incubator.vector.VectorOperators.AND;
+import static jdk.incubator.vector.VectorOperators.ASHR;
+import static jdk.incubator.vector.VectorOperators.LSHL;
+import static jdk.incubator.vector.VectorOperators.LSHR;
 import static jdk.incubator.vector.VectorOperators.ROR;
 import static jdk.incubator.vector.VectorOperators.XOR;
 
@@ -45,13 +48,48 @@ public final class VectorBlake3 {
         return indices;
     }
 
+    /** See {@link ScalarBlake3#readWords}. It is here because a constant stride lets the compiler remove the range checks. */
+    public static void readWords(byte[] bytes, int offset, int length, int[] words, int lane) {
+        for (int index = 0; index < length / Long.BYTES; index++) {
+            long pair = (long) ScalarBlake3.LONG.get(bytes, offset + index * Long.BYTES);
+            words[lane + 2 * LANE_COUNT * index] = (int) pair;
+            words[lane + LANE_COUNT + 2 * LANE_COUNT * index] = (int) (pair >>> Integer.SIZE);
+        }
+    }
+
     /** See {@link ScalarBlake3#orderChildren}. */
-    public static void orderChildren(int[] hashes, int[] siblings, int[] rightMasks, int[] message) {
+    public static void orderChildren(
+            int[] hashes,
+            int[] siblings,
+            int siblingOffset,
+            int[] pads,
+            int padOffset,
+            int[] state,
+            int positionIndex,
+            int[] message) {
+        IntVector position = IntVector.fromArray(SPECIES, state, positionIndex);
+        if (position.getClass() != CLASS) {
+            throw WRONG_CLASS;
+        }
+        IntVector parent = position.lanewise(LSHR, 1);
+        IntVector signs = position.lanewise(LSHL, Integer.SIZE - 1);
+        if (parent.getClass() != CLASS || signs.getClass() != CLASS) {
+            throw WRONG_CLASS;
+        }
+        IntVector mask = signs.lanewise(ASHR, Integer.SIZE - 1);
+        parent.intoArray(state, positionIndex);
         for (int index = 0; index < HASH_LENGTH; index += LANE_COUNT) {
             IntVector hash = IntVector.fromArray(SPECIES, hashes, index);
-            IntVector sibling = IntVector.fromArray(SPECIES, siblings, index);
-            IntVector mask = IntVector.fromArray(SPECIES, rightMasks, 0);
-            if (hash.getClass() != CLASS || sibling.getClass() != CLASS || mask.getClass() != CLASS) {
+            IntVector encrypted = IntVector.fromArray(SPECIES, siblings, siblingOffset + index);
+            IntVector pad = IntVector.fromArray(SPECIES, pads, padOffset + index);
+            if (hash.getClass() != CLASS
+                    || encrypted.getClass() != CLASS
+                    || pad.getClass() != CLASS
+                    || mask.getClass() != CLASS) {
+                throw WRONG_CLASS;
+            }
+            IntVector sibling = encrypted.lanewise(XOR, pad);
+            if (sibling.getClass() != CLASS) {
                 throw WRONG_CLASS;
             }
             IntVector difference = hash.lanewise(XOR, sibling).lanewise(AND, mask);

@@ -7,6 +7,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import org.hopproof.simd.ScalarBlake3;
 import org.hopproof.simd.VectorBlake3;
+import org.jspecify.annotations.Nullable;
 
 /**
  * BLAKE3 of one input of at most 64 bytes in each lane, with any 64 bytes of its extended output. An instance with one
@@ -31,6 +32,8 @@ public final class Blake3Lanes {
     /** CHUNK_START, CHUNK_END and ROOT. */
     private static final int SINGLE_BLOCK_FLAGS = 1 | 2 | 8;
 
+    private static final int[] ZERO_PADS = new int[BLOCK_WORD_COUNT * VectorSupport.getLaneCount()];
+
     private static final int KEYED_HASH = 16;
     private static final int DERIVE_KEY_CONTEXT = 32;
     private static final int DERIVE_KEY_MATERIAL = 64;
@@ -42,8 +45,6 @@ public final class Blake3Lanes {
     private final int[] state;
     private final int[] message;
     private final int[] output;
-    private final int[] siblings;
-    private final int[] rightMasks;
 
     private Blake3Lanes(int laneCount, int[] key, int inputLength, int modeFlag) {
         if (inputLength < 0 || inputLength > BLOCK_LENGTH) {
@@ -56,8 +57,6 @@ public final class Blake3Lanes {
         state = new int[BLOCK_WORD_COUNT * laneCount];
         message = new int[state.length];
         output = new int[state.length];
-        siblings = new int[HASH_WORD_COUNT * laneCount];
-        rightMasks = new int[laneCount];
         for (int word = 0; word < COUNTER_WORD; word++) {
             fillKeyWord(word, word < HASH_WORD_COUNT ? key[word] : IV[word - HASH_WORD_COUNT]);
         }
@@ -105,6 +104,10 @@ public final class Blake3Lanes {
         state[COUNTER_WORD * laneCount + lane] = blockIndex;
     }
 
+    public void fillOutputBlock(int blockIndex) {
+        fillKeyWord(COUNTER_WORD, blockIndex);
+    }
+
     public void setMessageWord(int lane, int word, int value) {
         message[word * laneCount + lane] = value;
     }
@@ -133,10 +136,13 @@ public final class Blake3Lanes {
         Arrays.fill(message, firstWord * laneCount, message.length, 0);
     }
 
-    /** Sets the input of {@link #compressParents}. {@code childBit} is 1 if the lane's last hash is the right child. */
-    public void setSibling(int lane, int childBit, byte[] bytes, int offset) {
-        rightMasks[lane] = -childBit;
-        transposeHash(bytes, offset, siblings, lane);
+    /** Writes the words of {@code length} bytes, a multiple of 8, to {@code lane} of {@code words}. */
+    public void readWords(int lane, byte[] bytes, int offset, int length, int[] words) {
+        if (laneCount == 1) {
+            ScalarBlake3.readWords(bytes, offset, length, words);
+        } else {
+            VectorBlake3.readWords(bytes, offset, length, words, lane);
+        }
     }
 
     public void compress() {
@@ -147,12 +153,24 @@ public final class Blake3Lanes {
         }
     }
 
-    /** Replaces each message with the lane's last hash and its sibling, and compresses it. */
-    public void compressParents() {
+    /**
+     * Hashes each lane's last hash with its sibling. The key word {@code positionWord} says which is the right child, and is
+     * halved first.
+     *
+     * @param siblings 8 words for each level, from {@link #readWords}
+     * @param keyStream if not null, the half {@code level % 2} of its output decrypts the siblings
+     */
+    public void compressParents(int positionWord, int[] siblings, int level, @Nullable Blake3Lanes keyStream) {
+        int rowLength = HASH_WORD_COUNT * laneCount;
+        int[] pads = keyStream == null ? ZERO_PADS : keyStream.output;
+        int padOffset = (level & 1) * rowLength;
+        int positionIndex = positionWord * laneCount;
         if (laneCount == 1) {
-            ScalarBlake3.orderChildren(output, siblings, rightMasks, message);
+            ScalarBlake3.orderChildren(
+                    output, siblings, level * rowLength, pads, padOffset, state, positionIndex, message);
         } else {
-            VectorBlake3.orderChildren(output, siblings, rightMasks, message);
+            VectorBlake3.orderChildren(
+                    output, siblings, level * rowLength, pads, padOffset, state, positionIndex, message);
         }
         compress();
     }

@@ -28,6 +28,11 @@ public final class LaneSelector {
         vector = factory.apply(VectorSupport.getLaneCount());
     }
 
+    /** {@code laneCount} is 1 or that of the vectors. */
+    public Blake3Lanes getLanes(int laneCount) {
+        return laneCount == 1 ? scalar : vector;
+    }
+
     /** Returns the instance for {@code inputCount} independent inputs. */
     public Blake3Lanes selectLanes(int inputCount) {
         boolean usesVectors = mode == Mode.AUTOMATIC

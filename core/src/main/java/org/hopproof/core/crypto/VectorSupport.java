@@ -64,6 +64,7 @@ public final class VectorSupport {
         }
         ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
         Blake3Lanes lanes = Blake3Lanes.createKeyedHash(LANE_COUNT, Blake3Lanes.BLOCK_LENGTH);
+        int[] siblings = new int[Blake3Lanes.HASH_WORD_COUNT * LANE_COUNT];
         for (int round = 0;
                 round < MAX_ROUND_COUNT
                         && !isCompiled
@@ -71,7 +72,7 @@ public final class VectorSupport {
                 round++) {
             long startBytes = threads.getCurrentThreadAllocatedBytes();
             for (int pass = 0; pass < PASSES_PER_ROUND; pass++) {
-                lanes.compressParents();
+                lanes.compressParents(0, siblings, 0, null);
             }
             if (startBytes >= 0 && threads.getCurrentThreadAllocatedBytes() == startBytes) {
                 isCompiled = true;

@@ -1,5 +1,7 @@
 package org.hopproof.core.proof;
 
+import java.util.Arrays;
+
 /**
  * Orders up to 64 batch indices by descending depth, without comparisons. Lanes that are filled in this order have
  * similar depths, and the unfinished ones are always a prefix. Not thread-safe.
@@ -13,6 +15,11 @@ public final class DepthOrder {
     public void addIndex(int index, int depth) {
         indexMasks[depth] |= 1L << index;
         depthMask |= 1 << depth;
+    }
+
+    public void clear() {
+        Arrays.fill(indexMasks, 0);
+        depthMask = 0;
     }
 
     /** Removes every index, writes them to {@code indices}, and returns their count. */

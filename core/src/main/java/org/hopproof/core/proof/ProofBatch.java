@@ -4,6 +4,8 @@ import java.util.Arrays;
 import java.util.Objects;
 import org.hopproof.core.crypto.Blake3Lanes;
 import org.hopproof.core.crypto.LaneSelector;
+import org.hopproof.core.crypto.VectorSupport;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Checks up to {@link #CAPACITY} proofs of any trees together, one in each lane. It reads them in place, allocates
@@ -11,6 +13,15 @@ import org.hopproof.core.crypto.LaneSelector;
  */
 public final class ProofBatch {
     public static final int CAPACITY = Long.SIZE;
+
+    /** Supplies keystreams in the lanes of their proofs, so that siblings are decrypted there and never transposed back. */
+    public interface Decryptor {
+        /**
+         * Decrypts the type and the secret of the proofs with the {@code count} indices from {@code first} on, in place.
+         * Returns {@code laneCount} lanes with their streams, whose output blocks from 1 on each cover two siblings.
+         */
+        Blake3Lanes startKeyStreams(int laneCount, int[] indices, int first, int count);
+    }
 
     private static final class Entry {
         final LeafAddress address = new LeafAddress();
@@ -30,6 +41,10 @@ public final class ProofBatch {
     private final DepthOrder order = new DepthOrder();
     private final Entry[] entries = new Entry[CAPACITY];
     private final int[] sortedIndices = new int[CAPACITY];
+    private final int[] siblings = new int
+            [TreeShape.getMaxDepth(TreeShape.MAX_LEAF_COUNT)
+                    * Blake3Lanes.HASH_WORD_COUNT
+                    * VectorSupport.getLaneCount()];
     private int size;
 
     public ProofBatch(LaneSelector.Mode mode) {
@@ -81,14 +96,22 @@ public final class ProofBatch {
 
     /** Empties the batch. Bit {@code i} of the result is set if the proof with index {@code i} is valid. */
     public long verifyProofs() {
+        return verifyEncryptedProofs(null);
+    }
+
+    /** Like {@link #verifyProofs}. With {@code decryptor}, every proof is encrypted, and its siblings stay so. */
+    public long verifyEncryptedProofs(@Nullable Decryptor decryptor) {
         int count = order.drainIndices(sortedIndices);
         size = 0;
         long validMask = 0;
         for (int first = 0; first < count; ) {
             Blake3Lanes lanes = selector.selectLanes(count - first);
             int groupSize = Math.min(lanes.getLaneCount(), count - first);
+            Blake3Lanes keyStream = decryptor == null
+                    ? null
+                    : decryptor.startKeyStreams(lanes.getLaneCount(), sortedIndices, first, groupSize);
             hashLeaves(lanes, first, groupSize);
-            validMask |= verifyPaths(lanes, first, groupSize);
+            validMask |= verifyPaths(lanes, keyStream, first, groupSize);
             first += groupSize;
         }
         return validMask;
@@ -106,6 +129,12 @@ public final class ProofBatch {
                 TreeHashes.setSecret(lanes, lane, entry.bytes, secretOffset);
             }
             TreeHashes.setAddress(lanes, lane, entry.address);
+            lanes.readWords(
+                    lane,
+                    entry.bytes,
+                    entry.offset + Proofs.SIBLINGS_OFFSET,
+                    entry.depth * Blake3Lanes.HASH_LENGTH,
+                    siblings);
             lanes.setMessageWord(lane, TreeHashes.SUBJECT_WORD, entry.address.subject);
             lanes.setMessageWord(lane, TreeHashes.PROVIDER_WORD, entry.bytes[entry.offset] & Proofs.PROVIDER);
         }
@@ -113,13 +142,16 @@ public final class ProofBatch {
     }
 
     /** Compares each lane with its root when its siblings end. */
-    private long verifyPaths(Blake3Lanes lanes, int first, int groupSize) {
+    private long verifyPaths(Blake3Lanes lanes, @Nullable Blake3Lanes keyStream, int first, int groupSize) {
         TreeHashes.setKind(lanes, TreeHashes.NODE);
         long validMask = 0;
         int activeCount = groupSize;
         for (int level = 0; activeCount > 0; level++) {
-            setSiblings(lanes, first, activeCount, level);
-            lanes.compressParents();
+            if (keyStream != null && level % 2 == 0) {
+                keyStream.fillOutputBlock(1 + level / 2);
+                keyStream.compress();
+            }
+            lanes.compressParents(TreeHashes.POSITION_WORD, siblings, level, keyStream);
             while (activeCount > 0 && entries[sortedIndices[first + activeCount - 1]].depth == level + 1) {
                 Entry entry = entries[sortedIndices[first + --activeCount]];
                 if (Byte.toUnsignedInt(entry.bytes[entry.offset]) <= entry.maxType
@@ -129,15 +161,5 @@ public final class ProofBatch {
             }
         }
         return validMask;
-    }
-
-    private void setSiblings(Blake3Lanes lanes, int first, int activeCount, int level) {
-        int siblingOffset = Proofs.SIBLINGS_OFFSET + level * Blake3Lanes.HASH_LENGTH;
-        for (int lane = 0; lane < activeCount; lane++) {
-            Entry entry = entries[sortedIndices[first + lane]];
-            int position = entry.address.position >>> level;
-            TreeHashes.setPosition(lanes, lane, position >>> 1);
-            lanes.setSibling(lane, position & 1, entry.bytes, entry.offset + siblingOffset);
-        }
     }
 }

@@ -27,8 +27,9 @@ final class TreeHashes {
     /** "hopp" in ASCII. */
     static final int LABEL = 0x70706F68;
 
+    static final int POSITION_WORD = 5;
+
     private static final int KIND_WORD = 1;
-    private static final int POSITION_WORD = 5;
 
     private TreeHashes() {}
 

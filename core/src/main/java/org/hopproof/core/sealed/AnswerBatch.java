@@ -18,12 +18,23 @@ import org.hopproof.core.proof.Proofs;
 public final class AnswerBatch {
     public static final int CAPACITY = ProofBatch.CAPACITY;
 
+    /** Fewer answers are decrypted faster with several lanes each. */
+    private static final int MIN_LANE_DECRYPTION_COUNT = 6;
+
     private final KeyStreamBatch streams;
     private final ProofBatch proofs;
+    private final ProofBatch.Decryptor decryptor;
+
+    /** By an answer's index, that of its entry in {@link #streams}. */
+    private final int[] streamIndices = new int[CAPACITY];
+
+    private boolean hasLiveAnswer;
 
     public AnswerBatch(LaneSelector.Mode mode) {
         streams = new KeyStreamBatch(mode);
         proofs = new ProofBatch(mode);
+        decryptor = (laneCount, indices, first, count) ->
+                streams.startKeyStreams(laneCount, streamIndices, indices, first, count);
     }
 
     public int getSize() {
@@ -50,6 +61,7 @@ public final class AnswerBatch {
             return addRejectedAnswer();
         }
         int index = proofs.addProof(address, kind == TokenKind.LINK, bytes, offset, proofLength);
+        streamIndices[index] = streams.getSize();
         streams.addRange(address, kind, firstHalf, secondHalf, bytes, offset, proofLength);
         return index;
     }
@@ -62,6 +74,7 @@ public final class AnswerBatch {
      */
     public int addLiveAnswer(LeafAddress address, byte[] bytes, int offset, int length) {
         Objects.checkFromIndexSize(offset, length, bytes.length);
+        hasLiveAnswer = true;
         return address.hasLeaf() && length == address.getPaddedLength()
                 ? proofs.addProof(address, false, bytes, offset, address.getProofLength())
                 : addRejectedAnswer();
@@ -74,7 +87,18 @@ public final class AnswerBatch {
 
     /** Empties the batch. Bit {@code i} of the result is set if the answer with index {@code i} matches its root. */
     public long openAnswers() {
+        hasLiveAnswer = false;
         streams.applyKeyStreams();
         return proofs.verifyProofs();
+    }
+
+    /** Like {@link #openAnswers} and faster, but decrypts only the type and the secret for certain, and not the siblings. */
+    public long checkAnswers() {
+        if (hasLiveAnswer || streams.getSize() < MIN_LANE_DECRYPTION_COUNT) {
+            return openAnswers();
+        }
+        long validMask = proofs.verifyEncryptedProofs(decryptor);
+        streams.clear();
+        return validMask;
     }
 }

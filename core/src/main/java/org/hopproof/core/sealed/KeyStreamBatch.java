@@ -113,6 +113,25 @@ final class KeyStreamBatch {
         }
     }
 
+    /** See {@link ProofBatch.Decryptor}. {@code entryIndices} maps a proof's index to the order of {@link #addRange}. */
+    Blake3Lanes startKeyStreams(int laneCount, int[] entryIndices, int[] indices, int first, int count) {
+        Blake3Lanes lanes = selector.getLanes(laneCount);
+        for (int lane = 0; lane < count; lane++) {
+            setInput(lanes, lane, entries[entryIndices[indices[first + lane]]]);
+        }
+        lanes.fillOutputBlock(0);
+        lanes.compress();
+        for (int lane = 0; lane < count; lane++) {
+            applyBlock(lanes, lane, entries[entryIndices[indices[first + lane]]], 0);
+        }
+        return lanes;
+    }
+
+    void clear() {
+        size = 0;
+        order.clear();
+    }
+
     private int drainEntries() {
         size = 0;
         return order.drainIndices(sortedIndices);

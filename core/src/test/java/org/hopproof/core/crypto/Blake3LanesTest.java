@@ -73,17 +73,21 @@ class Blake3LanesTest {
     void eachLaneOrdersItsOwnChildren(int laneCount) {
         Random random = new Random(2);
         Blake3Lanes lanes = Blake3Lanes.createKeyedHash(laneCount, BLOCK_LENGTH);
+        int[] siblings = new int[Blake3Lanes.HASH_WORD_COUNT * laneCount];
         lanes.compress();
-        for (int level = 0; level < 20; level++) {
+        for (int round = 0; round < 20; round++) {
             byte[][] expected = new byte[laneCount][];
             for (int lane = 0; lane < laneCount; lane++) {
-                int childBit = random.nextInt(2);
+                int position = random.nextInt(256);
                 byte[] children = createBytes(random, BLOCK_LENGTH);
-                System.arraycopy(getOutput(lanes, lane), 0, children, childBit * HASH_LENGTH, HASH_LENGTH);
-                lanes.setSibling(lane, childBit, children, (1 - childBit) * HASH_LENGTH);
-                expected[lane] = computeExpectedBlock(new byte[HASH_LENGTH], children, 0);
+                System.arraycopy(getOutput(lanes, lane), 0, children, position % 2 * HASH_LENGTH, HASH_LENGTH);
+                lanes.setKeyWord(lane, 0, position);
+                lanes.readWords(lane, children, (1 - position % 2) * HASH_LENGTH, HASH_LENGTH, siblings);
+                byte[] parentKey = new byte[HASH_LENGTH];
+                parentKey[0] = (byte) (position / 2);
+                expected[lane] = computeExpectedBlock(parentKey, children, 0);
             }
-            lanes.compressParents();
+            lanes.compressParents(0, siblings, 0, null);
             for (int lane = 0; lane < laneCount; lane++) {
                 assertThat(getOutput(lanes, lane)).isEqualTo(expected[lane]);
             }

@@ -48,6 +48,12 @@ class AnswerBatchTest {
 
     /** Every batch size, with mixed trees, tiers, kinds and faults, and with guard bytes between the answers. */
     static void checkMixedBatches(Mode mode) {
+        checkBatches(mode, true, true);
+        checkBatches(mode, true, false);
+        checkBatches(mode, false, false);
+    }
+
+    private static void checkBatches(Mode mode, boolean hasLiveAnswers, boolean needsSiblings) {
         AnswerBatch batch = new AnswerBatch(mode);
         Random random = new Random(1);
         for (int size = 0; size <= AnswerBatch.CAPACITY; size++) {
@@ -62,7 +68,7 @@ class AnswerBatchTest {
                 TokenKind kind = TokenKind.values()[random.nextInt(2)];
                 long firstHalf = random.nextLong() >>> 8;
                 long secondHalf = random.nextLong() >>> 8;
-                boolean isLive = random.nextInt(4) == 0;
+                boolean isLive = hasLiveAnswers && random.nextInt(4) == 0;
                 byte[] proof = prover.reference.createProof(getAsn(subject));
                 byte[] answer = isLive ? proof : prover.sealAnswer(subject, kind, firstHalf, secondHalf);
                 int length = isLive ? address.getPaddedLength() : proof.length;
@@ -77,7 +83,8 @@ class AnswerBatchTest {
                     buffer[offset + random.nextInt(proof.length)] ^= (byte) (1 << random.nextInt(8));
                 } else if (fault > 1) {
                     expectedMask |= 1L << index;
-                    ranges.add(new ExpectedRange(offset, proof));
+                    ranges.add(new ExpectedRange(
+                            offset, needsSiblings ? proof : Arrays.copyOf(proof, Proofs.SIBLINGS_OFFSET)));
                 }
                 int batchIndex = fault == 1
                         ? batch.addRejectedAnswer()
@@ -89,7 +96,8 @@ class AnswerBatchTest {
                 ranges.add(new ExpectedRange(offset + length, new byte[guardLength]));
                 offset += length + guardLength;
             }
-            assertThat(batch.openAnswers()).isEqualTo(expectedMask);
+            assertThat(needsSiblings ? batch.openAnswers() : batch.checkAnswers())
+                    .isEqualTo(expectedMask);
             assertThat(batch.getSize()).isZero();
             for (ExpectedRange range : ranges) {
                 assertThat(Arrays.copyOfRange(buffer, range.offset, range.offset + range.bytes.length))

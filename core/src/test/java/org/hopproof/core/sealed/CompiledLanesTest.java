@@ -63,7 +63,7 @@ class CompiledLanesTest {
                         address, TokenKind.LINK, 1, 2, buffer, subject * length, address.getProofLength());
             }
             ids.writeIds();
-            long validMask = batch.openAnswers();
+            long validMask = batch.checkAnswers();
             minBytes = Math.min(minBytes, threads.getCurrentThreadAllocatedBytes() - startBytes);
             assertThat(validMask).isEqualTo(-1L);
         }
