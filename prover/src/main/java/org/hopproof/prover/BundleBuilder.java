@@ -1,9 +1,10 @@
 package org.hopproof.prover;
 
 import io.netty.buffer.Unpooled;
-import java.util.List;
+import java.util.stream.Stream;
 import org.hopproof.core.proof.Proofs;
 import org.hopproof.core.sealed.AnswerSealer;
+import org.hopproof.core.sealed.LookupToken;
 import org.hopproof.core.sealed.TokenKind;
 import org.hopproof.log.directory.NetworkKeys;
 import org.hopproof.prover.budget.Budget.Overlap;
@@ -37,7 +38,7 @@ final class BundleBuilder {
     /** Returns the answers of the sealed {@code tree} under the previous token key. The two bundles share no entry. */
     static Bundle buildExpiringBundle(CommittedPolicy tree, Overlap overlap, NetworkKeys keys, byte[] federationKey) {
         Commitment commitment = tree.getCommitment();
-        // The expiry has room, because entryCount exceeds the number of subjects.
+        // The expiry has room, because entryCount exceeds the number of answers.
         BundleWriter writer = BundleWriter.createExpiring(
                 tree.policy().asn(),
                 tree.getEpoch(),
@@ -54,13 +55,16 @@ final class BundleBuilder {
     private static void addAnswers(CommittedPolicy tree, byte[] tokenKey, BundleWriter writer) {
         int asn = tree.policy().asn();
         Tokens tokens = new Tokens();
-        List<AnswerSealer.Request> requests = tree.getCommitment().getBundle().getSubjectsList().stream()
+        Stream<AnswerSealer.Request> linkRequests = tree.getCommitment().getBundle().getSubjectsList().stream()
                 .map(subject -> new AnswerSealer.Request(
                         tree.findIndex(subject),
                         TokenKind.LINK,
                         tokens.createLinkToken(tokenKey, asn, subject),
-                        tokens.createSecondHalf(tokenKey, asn, subject)))
-                .toList();
-        tree.sealAnswers(requests).forEach(entry -> writer.addEntry(entry.id(), 0, entry.ciphertext(), 0));
+                        tokens.createSecondHalf(tokenKey, asn, subject)));
+        Stream<AnswerSealer.Request> lookupRequests = tree.getCommitment().getBundle().getLookupEntriesList().stream()
+                .map(entry -> LookupToken.derive(tokenKey, asn, entry.getSubject(), entry.getFirstEpoch())
+                        .createRequest(tree.findIndex(entry.getSubject())));
+        tree.sealAnswers(Stream.concat(linkRequests, lookupRequests).toList())
+                .forEach(entry -> writer.addEntry(entry.id(), 0, entry.ciphertext(), 0));
     }
 }

@@ -3,6 +3,8 @@ package org.hopproof.prover;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import org.hopproof.core.commitment.OwnCommitment;
@@ -13,8 +15,10 @@ import org.hopproof.core.policy.Policy;
 import org.hopproof.core.proof.Proofs;
 import org.hopproof.core.proof.TieredTree;
 import org.hopproof.core.sealed.AnswerSealer;
+import org.hopproof.core.sealed.LookupToken;
 import org.hopproof.log.directory.NetworkKeys;
 import org.hopproof.prover.state.proto.Commitment;
+import org.hopproof.prover.state.proto.LookupEntry;
 import org.hopproof.transport.Question;
 import org.jspecify.annotations.Nullable;
 
@@ -22,8 +26,9 @@ import org.jspecify.annotations.Nullable;
  * One epoch of one network: its policy, its tree, and a precomputed entry for each neighbor. Thread-safe; readers
  * take no lock, and writers copy the entry table.
  *
- * <p>An entry is one array: the peer claim and the padded proof. {@link #findEntry} shows by its timing whether the
- * subject is a neighbor, so it is only for a querier that knows. {@link #computeEntry} does the same work for all.
+ * <p>An entry is one array: the peer claim, or a provider's lookup token, and the padded proof. {@link #findEntry} shows by its timing whether the
+ * subject is a neighbor, so it is only for a querier that knows. {@link #computeEntry} does the same work for all but providers, which
+ * their answer identifies.
  */
 public final class CommittedPolicy implements OwnCommitment {
     static final int OPENING_OFFSET = PeerClaims.CLAIM_LENGTH;
@@ -207,11 +212,15 @@ public final class CommittedPolicy implements OwnCommitment {
         directory = newDirectory;
     }
 
-    /** Writes the decoy claim, and overwrites it without a branch if the subject is a peer. */
+    /** For any but a provider, writes the decoy claim, and overwrites it without a branch if the subject is a peer. */
     private byte[] createEntry(KeyedClaims claims, int subject, byte[] openings, int openingOffset) {
         int openingLength = Proofs.getPaddedLength(leafCount);
         byte[] entry = new byte[OPENING_OFFSET + openingLength];
         System.arraycopy(openings, openingOffset, entry, OPENING_OFFSET, openingLength);
+        if (Proofs.isProvider(entry, OPENING_OFFSET)) {
+            writeLookupToken(subject, entry);
+            return entry;
+        }
         System.arraycopy(deriveDecoySecret(subject, claims.directory()), 0, entry, 0, PeerClaims.SECRET_LENGTH);
         int[] peerIndices = tree.getSpec().peerIndices();
         int index = claims.directory().findIndex(subject);
@@ -224,6 +233,24 @@ public final class CommittedPolicy implements OwnCommitment {
                 0,
                 PeerClaims.CLAIM_LENGTH);
         return entry;
+    }
+
+    /** Leaves zeros if the bundle has no lookup entry for {@code provider}. The entries ascend by subject. */
+    private void writeLookupToken(int provider, byte[] entry) {
+        List<LookupEntry> lookupEntries = commitment.getBundle().getLookupEntriesList();
+        int index = Collections.binarySearch(
+                lookupEntries,
+                LookupEntry.newBuilder().setSubject(provider).build(),
+                Comparator.comparingInt(LookupEntry::getSubject));
+        if (index >= 0) {
+            byte[] tokenKey = commitment.getBundle().getTokenKey().toByteArray();
+            LookupToken.derive(
+                            tokenKey,
+                            policy.asn(),
+                            provider,
+                            lookupEntries.get(index).getFirstEpoch())
+                    .writeTo(entry, 0);
+        }
     }
 
     private KeyedClaims deriveClaims(KeyDirectory keyDirectory, NetworkKeys keys, @Nullable CommittedPolicy previous) {

@@ -1,13 +1,16 @@
 package org.hopproof.prover;
 
 import io.netty.util.concurrent.FastThreadLocal;
+import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.hopproof.core.commitment.PeerClaims;
 import org.hopproof.core.commitment.PeerClaims.Release;
 import org.hopproof.core.proof.Proofs;
+import org.hopproof.core.sealed.LookupToken;
 import org.hopproof.log.client.LogMirror;
 import org.hopproof.prover.budget.Admission;
+import org.hopproof.prover.budget.Admission.Grant;
 import org.hopproof.prover.budget.Budget;
 import org.hopproof.transport.AnswerWriter;
 import org.hopproof.transport.Question;
@@ -21,7 +24,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class Responder {
     private static final int CACHE_LINE_LENGTH = 64;
-    private static final byte[] PROVIDER_FIELDS = new byte[PeerClaims.FIELDS_LENGTH];
 
     /** How long a question about an unknown epoch waits for the log and the tree, before the querier is sent to another host. */
     private static final long SYNC_TIMEOUT_MILLIS = 40;
@@ -66,8 +68,7 @@ final class Responder {
         ThreadState state = threadStates.get();
         int count = provers.length;
         @Nullable CommittedPolicy[] commitments = new CommittedPolicy[count];
-        Release[] releases = new Release[count];
-        long[] answerTokens = new long[count];
+        Grant[] grants = new Grant[count];
         state.prefetchSink = prefetchProvers(provers, questions, commitments);
         for (int index = 0; index < count; index++) {
             Prover prover = provers[index];
@@ -77,8 +78,7 @@ final class Responder {
             }
             state.counters.countQuestion(prover.getGroupIndex());
             commitments[index] = admitQuestion(state, prover, questions[index], writer, true);
-            releases[index] = state.admission.release;
-            answerTokens[index] = state.admission.answerToken;
+            grants[index] = state.admission.getGrant();
         }
         byte[] @Nullable [] entries = new byte[count][];
         for (int index = 0; index < count; index++) {
@@ -89,14 +89,7 @@ final class Responder {
         for (int index = 0; index < count; index++) {
             CommittedPolicy committed = commitments[index];
             if (committed != null) {
-                completeQuestion(
-                        state,
-                        committed,
-                        questions[index],
-                        entries[index],
-                        releases[index],
-                        answerTokens[index],
-                        writer);
+                completeQuestion(state, committed, questions[index], entries[index], grants[index], writer);
             }
         }
     }
@@ -211,8 +204,7 @@ final class Responder {
         CommittedPolicy admitted = admitQuestion(state, prover, question, writer, false);
         if (admitted != null) {
             byte[] entry = admitted.findEntry(question.subject);
-            completeQuestion(
-                    state, admitted, question, entry, state.admission.release, state.admission.answerToken, writer);
+            completeQuestion(state, admitted, question, entry, state.admission.getGrant(), writer);
         }
     }
 
@@ -222,11 +214,10 @@ final class Responder {
             CommittedPolicy committed,
             Question question,
             byte @Nullable [] entry,
-            Release release,
-            long answerToken,
+            Grant grant,
             AnswerWriter writer) {
         if (entry != null) {
-            writeAnswer(state, question, entry, release, answerToken, writer);
+            writeAnswer(state, question, entry, grant, writer);
         } else if (state.queue.isFull(question.querier)) {
             writer.writeRefusal(question.id, Refusal.OVERLOADED);
         } else {
@@ -235,7 +226,7 @@ final class Responder {
                     writer.getEventLoop(),
                     copy.querier,
                     null,
-                    () -> writeAnswer(state, copy, committed.computeEntry(copy.subject), release, answerToken, writer));
+                    () -> writeAnswer(state, copy, committed.computeEntry(copy.subject), grant, writer));
         }
     }
 
@@ -243,29 +234,27 @@ final class Responder {
             ThreadState state, Prover prover, CommittedPolicy committed, Question question, AnswerWriter writer) {
         CompletableFuture<?> checkpoint = state.admission.checkpoint;
         boolean isPostponed = state.admission.isPostponed;
-        Release release = state.admission.release;
-        long answerToken = state.admission.answerToken;
+        Grant grant = state.admission.getGrant();
         state.queue.submitTask(writer.getEventLoop(), question.querier, checkpoint, () -> {
             if (checkpoint != null && checkpoint.isCompletedExceptionally()) {
                 writer.writeRefusal(question.id, Refusal.UNAVAILABLE);
             } else if (isPostponed) {
                 retryQuestion(state, prover, question, writer);
             } else {
-                writeAnswer(state, question, committed.computeEntry(question.subject), release, answerToken, writer);
+                writeAnswer(state, question, committed.computeEntry(question.subject), grant, writer);
             }
         });
     }
 
     private static void writeAnswer(
-            ThreadState state,
-            Question question,
-            byte[] entry,
-            Release release,
-            long answerToken,
-            AnswerWriter writer) {
-        byte[] fields = PROVIDER_FIELDS;
-        if (!Proofs.isProvider(entry, CommittedPolicy.OPENING_OFFSET)) {
-            fields = state.fields;
+            ThreadState state, Question question, byte[] entry, Grant grant, AnswerWriter writer) {
+        byte[] fields = state.fields;
+        if (Proofs.isProvider(entry, CommittedPolicy.OPENING_OFFSET)) {
+            Arrays.fill(fields, (byte) 0);
+            if (grant.allowsLookupToken()) {
+                System.arraycopy(entry, 0, fields, PeerClaims.LOOKUP_TOKEN_OFFSET, LookupToken.ENCODED_LENGTH);
+            }
+        } else {
             state.claims.writePeerFields(
                     entry,
                     0,
@@ -274,12 +263,12 @@ final class Responder {
                     question.proverEpoch,
                     question.subject,
                     question.subjectEpoch,
-                    release,
+                    grant.release(),
                     fields);
         }
         writer.writeAnswer(
                 question.id,
-                answerToken,
+                grant.answerToken(),
                 fields,
                 entry,
                 CommittedPolicy.OPENING_OFFSET,

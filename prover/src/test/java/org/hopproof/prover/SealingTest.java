@@ -19,14 +19,17 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import org.hopproof.core.commitment.PeerClaims;
 import org.hopproof.core.crypto.LaneSelector;
 import org.hopproof.core.policy.Policy;
 import org.hopproof.core.proof.LeafAddress;
 import org.hopproof.core.proof.Proofs;
 import org.hopproof.core.sealed.AnswerBatch;
 import org.hopproof.core.sealed.LookupIdBatch;
+import org.hopproof.core.sealed.LookupToken;
 import org.hopproof.core.sealed.TokenKind;
 import org.hopproof.log.directory.Directory;
+import org.hopproof.prover.ProverFixture.Reply;
 import org.hopproof.prover.ProverFixture.TestHost;
 import org.hopproof.prover.budget.BudgetSettings;
 import org.hopproof.prover.budget.BudgetState;
@@ -35,6 +38,8 @@ import org.hopproof.prover.state.Change;
 import org.hopproof.prover.state.PolicyChanges;
 import org.hopproof.relay.bundle.Bundle;
 import org.hopproof.transport.BundlePublisher;
+import org.hopproof.transport.Question;
+import org.hopproof.transport.Refusal;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -101,12 +106,25 @@ class SealingTest extends ProverTestBase implements BundlePublisher {
     }
 
     private byte[] decryptAnswer(int subject, BudgetState state) throws IOException {
+        long firstHalf = state.createLinkTokens(1, asns(subject))[0];
+        return decryptAnswer(subject, TokenKind.LINK, firstHalf, state.createSecondHalves(1, asns(subject))[0]);
+    }
+
+    private byte[] decryptAnswer(int subject, LookupToken token) throws IOException {
+        return decryptAnswer(subject, TokenKind.LOOKUP, token.firstHalf(), token.secondHalf());
+    }
+
+    private static LookupToken readLookupToken(Reply reply) {
+        return new LookupToken(
+                LookupToken.readFirstHalf(reply.peerFields(), PeerClaims.LOOKUP_TOKEN_OFFSET),
+                LookupToken.readSecondHalf(reply.peerFields(), PeerClaims.LOOKUP_TOKEN_OFFSET));
+    }
+
+    private byte[] decryptAnswer(int subject, TokenKind kind, long firstHalf, long secondHalf) throws IOException {
         Directory directory = fixture.log.getDirectory();
         LeafAddress address =
                 directory.locateLeaf(directory.findIndex(1), directory.findIndex(subject), new LeafAddress());
-        long firstHalf = state.createLinkTokens(1, asns(subject))[0];
-        long secondHalf = state.createSecondHalves(1, asns(subject))[0];
-        ByteBuffer id = ByteBuffer.wrap(LookupIdBatch.deriveId(address, TokenKind.LINK, firstHalf, secondHalf));
+        ByteBuffer id = ByteBuffer.wrap(LookupIdBatch.deriveId(address, kind, firstHalf, secondHalf));
         Bundle bundle = buildBundle();
         int entry = bundle.findEntry(id.getLong(0), id.getLong(8));
         Supplier<byte[]> expiringBuilder = expiringBuilders.get(HexFormat.of().formatHex(getRoot()));
@@ -121,7 +139,7 @@ class SealingTest extends ProverTestBase implements BundlePublisher {
         }
         byte[] plaintext = Arrays.copyOf(bundle.copySealedAnswer(entry), address.getProofLength());
         AnswerBatch batch = new AnswerBatch(LaneSelector.Mode.SCALAR);
-        batch.addSealedAnswer(address, TokenKind.LINK, firstHalf, secondHalf, plaintext, 0, plaintext.length);
+        batch.addSealedAnswer(address, kind, firstHalf, secondHalf, plaintext, 0, plaintext.length);
         assertThat(batch.openAnswers()).isEqualTo(1);
         return plaintext;
     }
@@ -144,6 +162,71 @@ class SealingTest extends ProverTestBase implements BundlePublisher {
                         .getHeader()
                         .verifySignature(fixture.log.getFederation().publicKey()))
                 .isTrue();
+    }
+
+    @Test
+    void lookupTokenOpensOnlyItsProviderInLaterEpochs() throws IOException {
+        LookupToken token = readLookupToken(host.sendQuestion(1, 2));
+        prover.setPolicy(new Policy(1, asns(2, 6), asns(3), NONE)).join();
+
+        assertThat(decryptAnswer(2, token)).isEqualTo(host.sendQuestion(1, 2).opening());
+        assertThat(decryptAnswer(6, token)).isNull();
+        assertThat(decryptAnswer(2, TokenKind.LINK, token.firstHalf(), token.secondHalf()))
+                .isNull();
+        assertThat(readLookupToken(host.sendQuestion(1, 2))).isEqualTo(token);
+
+        Question question = host.sendQuestion(1, 2).question().copy();
+        question.requiresToken = true;
+        question.setLinkToken(token.firstHalf());
+        assertThat(host.sendQuestion(question).refusal()).isEqualTo(Refusal.BUDGET_EXCEEDED);
+    }
+
+    @Test
+    void lookupEntryOfAProviderThatBecamePeerHasNoPeerKeyAndExpires() throws IOException {
+        LookupToken token = readLookupToken(host.sendQuestion(1, 2));
+        prover.setPolicy(new Policy(1, asns(6), asns(2), NONE)).join();
+
+        assertThat(decryptAnswer(2)[0]).isEqualTo(Proofs.PEER);
+        assertThat(decryptAnswer(2, token)).isEqualTo(host.sendQuestion(1, 2).opening());
+
+        fixture.wallOffsetMillis = Duration.ofDays(24).toMillis();
+        prover.setPolicy(new Policy(1, asns(7), asns(2), NONE)).join();
+        prover.setPolicy(withProviders(1, 2)).join();
+        assertThat(decryptAnswer(2, token)).isNull();
+        assertThat(decryptAnswer(2, readLookupToken(host.sendQuestion(1, 2)))).isNotNull();
+    }
+
+    @Test
+    void rotationEndsALookupTokenAndAPreviousLinkTokenEarnsNoNewOne() throws IOException {
+        Reply reply = host.sendQuestion(1, 2);
+        LookupToken token = readLookupToken(reply);
+        long previousLinkToken = prover.getBudget().findLinkToken(2);
+        host.applyChange(1, AccessChanges.rotateTokenKey(Duration.ofDays(1)));
+        assertThat(decryptAnswer(2, token)).isNotNull();
+
+        Question question = host.sendQuestion(1, 2).question().copy();
+        question.setLinkToken(previousLinkToken);
+        assertThat(host.sendQuestion(question).peerFields()).containsOnly(0);
+
+        fixture.wallOffsetMillis = Duration.ofDays(2).toMillis();
+        assertThat(decryptAnswer(2, token)).isNull();
+    }
+
+    @Test
+    void guessLimitOfZeroEndsLookupTokensBeforeItIsAcknowledged() throws IOException {
+        Reply reply = host.sendQuestion(1, 2);
+        host.applyChange(1, AccessChanges.setLimits(new BudgetSettings(0, 16, null)));
+
+        assertThat(decryptAnswer(2, readLookupToken(reply))).isNull();
+        Question question = reply.question().copy();
+        question.proverEpoch = fixture.getLoggedEpoch(1);
+        question.setLinkToken(prover.getBudget().findLinkToken(2));
+        assertThat(host.sendQuestion(question).peerFields()).containsOnly(0);
+    }
+
+    @Test
+    void ownLeafHasNoLookupToken() {
+        assertThat(host.sendQuestion(1, 1).peerFields()).containsOnly(0);
     }
 
     @Test

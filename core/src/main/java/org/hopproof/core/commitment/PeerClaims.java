@@ -31,6 +31,9 @@ public final class PeerClaims {
     public static final int RELEASED_VALUE_OFFSET = MASKED_KEY_OFFSET + KEY_LENGTH;
     public static final int FIELDS_LENGTH = RELEASED_VALUE_OFFSET + KEY_LENGTH;
 
+    /** A {@code provider} answer has no peer claim. Its fields are zeros, except for a lookup token at this offset. */
+    public static final int LOOKUP_TOKEN_OFFSET = MASKED_KEY_OFFSET;
+
     private static final byte DECOY_TAG = 0x14;
     private static final byte SHARE_TAG = 0x15;
     private static final byte PAD_TAG = 0x16;

@@ -20,8 +20,8 @@ public record LookupToken(long firstHalf, long secondHalf) {
      * Returns the token of a provider.
      *
      * @param tokenKey the network's 32-byte token key, whose rotation ends the token
-     * @param firstEpoch the epoch since which {@code subject} has been a provider without interruption, so that a
-     *     provider that returns gets a new token
+     * @param firstEpoch the epoch since which {@code subject} has had such an entry, so that a provider that returns after
+     *     its entry has expired gets a new token
      */
     public static LookupToken derive(byte[] tokenKey, int network, int subject, int firstEpoch) {
         if (tokenKey.length != KEY_LENGTH) {

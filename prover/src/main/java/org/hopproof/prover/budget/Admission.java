@@ -7,6 +7,8 @@ import org.jspecify.annotations.Nullable;
 
 /** What {@link Budget#admit} decided about one question. Each thread reuses one instance; not thread-safe. */
 public final class Admission {
+    public record Grant(Release release, long answerToken, boolean allowsLookupToken) {}
+
     /** Why the question is refused, or null. */
     public @Nullable Refusal refusal;
 
@@ -19,10 +21,19 @@ public final class Admission {
     public Release release = Release.NONE;
     public long answerToken;
 
+    /** Whether the question's token is from before a rotation. It then earns no lookup token, which would outlast it. */
+    boolean hasPreviousKey;
+
     final Tokens tokens = new Tokens();
     final KeyedHash hash = new KeyedHash();
 
+    /** Returns a copy of what an admitted question's answer may hold. */
+    public Grant getGrant() {
+        return new Grant(release, answerToken, !hasPreviousKey);
+    }
+
     void clear() {
+        hasPreviousKey = false;
         refusal = null;
         checkpoint = null;
         isPostponed = false;

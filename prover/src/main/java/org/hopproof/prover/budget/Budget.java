@@ -132,6 +132,7 @@ public final class Budget {
             limiter.countDisclosure(question.subject, isDisclosure, admission);
         }
         if (admission.isAdmitted()) {
+            admission.hasPreviousKey = tokenKey != null && tokenKey != state.tokenKey;
             admission.release = provesLink ? Release.SEED : settings.openPeerings() ? Release.SHARE : Release.NONE;
             // Renewing a token for neighbors alone would identify them, and renewing it for all would extend a guess
             // forever. So only a provider's token renews itself; that answer identifies the subject anyway.
