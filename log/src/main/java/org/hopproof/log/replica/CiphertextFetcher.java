@@ -1,5 +1,6 @@
 package org.hopproof.log.replica;
 
+import org.hopproof.log.storage.DeferredSnapshot;
 import com.google.protobuf.ByteString;
 import io.microraft.model.log.SnapshotChunk;
 import io.netty.buffer.ByteBuf;
@@ -49,7 +50,7 @@ final class CiphertextFetcher {
      */
     boolean fetchSnapshotCiphertexts(SnapshotChunk snapshot, HostRecord source) throws IOException {
         List<CiphertextStore.Key> absent =
-                store.markRegisters(SnapshotCodec.decodeRegisters((byte[]) snapshot.getOperation()));
+                store.markRegisters(SnapshotCodec.decodeRegisters(DeferredSnapshot.getBytes(snapshot.getOperation())));
         boolean isAnswered = fetchCiphertexts(absent, source);
         store.flush();
         return isAnswered;

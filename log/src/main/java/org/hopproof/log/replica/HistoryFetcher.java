@@ -1,5 +1,6 @@
 package org.hopproof.log.replica;
 
+import org.hopproof.log.storage.DeferredSnapshot;
 import io.microraft.model.log.SnapshotChunk;
 import java.io.IOException;
 import java.util.List;
@@ -35,7 +36,7 @@ final class HistoryFetcher {
     boolean fetchSnapshotHistory(SnapshotChunk snapshot, HostRecord source) throws IOException {
         long height = 0;
         if (snapshot.getIndex() > 0) {
-            ChainHead head = SnapshotCodec.decodeDirectory((byte[]) snapshot.getOperation())
+            ChainHead head = SnapshotCodec.decodeDirectory(DeferredSnapshot.getBytes(snapshot.getOperation()))
                     .getHead();
             height = head.height();
             if (history.contradictsHead(head)) {

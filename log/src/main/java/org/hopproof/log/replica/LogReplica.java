@@ -208,7 +208,7 @@ public final class LogReplica implements AutoCloseable {
         return replica;
     }
 
-    /** Leaves little to flush at a snapshot, which blocks the Raft thread. The maintenance may wait for other replicas. */
+    /** Leaves little to flush at a snapshot. The maintenance may wait for other replicas. */
     private void writeCiphertexts() {
         try {
             ciphertexts.flush();

@@ -1,5 +1,6 @@
 package org.hopproof.log.replica;
 
+import org.hopproof.log.storage.DeferredSnapshot;
 import io.microraft.statemachine.StateMachine;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -193,13 +194,24 @@ final class LogStateMachine implements StateMachine {
     public void takeSnapshot(long commitIndex, Consumer<Object> chunkConsumer) {
         chunkConsumer.accept(runStep(commitIndex, () -> {
             publishEntries();
-            history.syncFiles();
-            ciphertexts.flush();
-            ciphertexts.startGeneration(feed.getState().registers().listRegisters());
-            return SnapshotCodec.encodeState(feed.getState());
+            LogState state = feed.getState();
+            return new DeferredSnapshot(() -> encodeSnapshot(state));
         }));
         appliedByteCount = 0;
         isSnapshotDue = false;
+    }
+
+    /** Runs on any thread. The Raft file starts it only once the previous snapshot is durable. */
+    private byte[] encodeSnapshot(LogState state) throws IOException {
+        try {
+            history.syncFiles();
+            ciphertexts.flush();
+            ciphertexts.startGeneration(state.registers().listRegisters());
+            return SnapshotCodec.encodeState(state);
+        } catch (IOException | RuntimeException | Error e) {
+            failureHandler.accept(e);
+            throw e;
+        }
     }
 
     @Override
@@ -208,7 +220,7 @@ final class LogStateMachine implements StateMachine {
             if (commitIndex != preparedSnapshotIndex) {
                 prepared = new PreparedReplay();
             }
-            LogState state = SnapshotCodec.decodeState((byte[]) chunks.get(0));
+            LogState state = SnapshotCodec.decodeState(DeferredSnapshot.getBytes(chunks.get(0)));
             ciphertexts.startGeneration(state.registers().listRegisters());
             appliedIndex = commitIndex;
             feed.publishSnapshot(commitIndex, state);

@@ -237,7 +237,7 @@ public final class RaftCodec {
     static void writeSnapshot(ByteBuf output, SnapshotChunk snapshot) {
         writeMembers(
                 output.writeLong(snapshot.getIndex()).writeInt(snapshot.getTerm()), snapshot.getGroupMembersView());
-        Binary.writeBytes(output, (byte[]) snapshot.getOperation());
+        Binary.writeBytes(output, DeferredSnapshot.getBytes(snapshot.getOperation()));
     }
 
     static SnapshotChunk readSnapshot(ByteBuf input) {

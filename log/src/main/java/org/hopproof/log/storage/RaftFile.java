@@ -1,5 +1,8 @@
 package org.hopproof.log.storage;
 
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import org.hopproof.net.TaskGuard;
 import io.microraft.model.log.LogEntry;
 import io.microraft.model.log.RaftGroupMembersView;
 import io.microraft.model.log.SnapshotChunk;
@@ -24,6 +27,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * The write-ahead log {@code raft.wal}: a {@link RaftImage}, then one record for each flush (term, first changed index,
  * entries). A snapshot replaces the file atomically. Confined to the Raft thread.
+ *
+ * <p>Another thread writes a {@link DeferredSnapshot} to {@code raft.wal.new}, while flushes still go to the old file, which
+ * stays complete. The first flush after that appends the entries since the snapshot to the new file, and renames it.
  *
  * <p>Loading stops at the first bad record. The readable prefix is an older state of this replica, which recovery
  * handles like any old disk. Each write advances the {@link DiskMarker} before it returns. After one failed write every later write fails, since a repeated fsync proves nothing.
@@ -58,6 +64,10 @@ public final class RaftFile implements RaftStore, Closeable {
     private boolean isDirty;
     private long flushedIndex;
     private @Nullable FileChannel channel;
+
+    /** Completes with the digest of the new file. */
+    private @Nullable CompletableFuture<byte[]> compaction;
+
     private volatile @Nullable IOException failure;
 
     /** Reads the file, if there is one, without changing it. Nothing can be appended before {@link #replaceImage}. */
@@ -164,8 +174,10 @@ public final class RaftFile implements RaftStore, Closeable {
 
     /** Replaces the whole state durably. A corrupt file is kept beside it as {@code raft.wal.corrupt}. */
     public void replaceImage(RaftImage image) throws IOException {
-        byte[] record = Binary.encode(output -> image.writeTo(output.writeByte(FORMAT_VERSION)));
+        awaitCompaction();
+        byte[] record = encodeImage(image);
         writeOrFail(extendDigest(NO_DIGEST, record), () -> {
+            Files.deleteIfExists(getNewPath());
             closeChannel();
             if (!isIntact && Files.exists(path)) {
                 Files.copy(path, getCorruptPath(), StandardCopyOption.REPLACE_EXISTING);
@@ -177,22 +189,76 @@ public final class RaftFile implements RaftStore, Closeable {
         });
     }
 
+    private static byte[] encodeImage(RaftImage image) {
+        return Binary.encode(output -> image.writeTo(output.writeByte(FORMAT_VERSION)));
+    }
+
+    private byte[] encodeFlush(long firstIndex) {
+        return Binary.encode(output -> Binary.writeList(
+                output.writeInt(term).writeLong(firstIndex), getEntriesFrom(firstIndex), RaftCodec::writeEntry));
+    }
+
     @Override
     public void flush() throws IOException {
-        if (!isDirty && failure == null) {
-            return;
+        if (compaction != null && compaction.isDone()) {
+            finishCompaction();
         }
-        byte[] record = Binary.encode(output -> Binary.writeList(
-                output.writeInt(term).writeLong(flushedIndex + 1),
-                getEntriesFrom(flushedIndex + 1),
-                RaftCodec::writeEntry));
-        writeOrFail(extendDigest(digest, record), () -> {
-            if (channel == null) {
-                throw new IOException("the file is closed");
-            }
-            Records.writeBytes(channel, channel.size(), Records.encodeRecord(record));
-            syncer.syncFile(channel);
-        });
+        if (isDirty || failure != null) {
+            byte[] record = encodeFlush(flushedIndex + 1);
+            writeOrFail(extendDigest(digest, record), () -> appendRecord(record));
+        }
+    }
+
+    private void appendRecord(byte[] record) throws IOException {
+        if (channel == null) {
+            throw new IOException("the file is closed");
+        }
+        Records.writeBytes(channel, channel.size(), Records.encodeRecord(record));
+        syncer.syncFile(channel);
+    }
+
+    private Path getNewPath() {
+        return path.resolveSibling(FILE_NAME + ".new");
+    }
+
+    private void startCompaction(RaftImage image) {
+        compaction = CompletableFuture.supplyAsync(
+                () -> {
+                    byte[] record = encodeImage(image);
+                    try {
+                        DurableFiles.writeSecret(getNewPath(), Records.encodeRecord(record));
+                    } catch (IOException e) {
+                        throw new CompletionException(e);
+                    }
+                    return extendDigest(NO_DIGEST, record);
+                },
+                task -> TaskGuard.createThread("log-snapshot-writer", task).start());
+    }
+
+    /** Returns the digest of the new file, or null if there is none. A failed compaction fails every later write. */
+    private byte @Nullable [] awaitCompaction() {
+        CompletableFuture<byte[]> pending = compaction;
+        compaction = null;
+        try {
+            return pending == null ? null : pending.join();
+        } catch (CompletionException e) {
+            rejectWrites(new IOException("cannot write " + getNewPath() + ": " + e.getMessage(), e));
+            return null;
+        }
+    }
+
+    private void finishCompaction() throws IOException {
+        byte[] imageDigest = awaitCompaction();
+        if (imageDigest != null) {
+            byte[] record = encodeFlush(snapshot.getIndex() + 1);
+            writeOrFail(extendDigest(imageDigest, record), () -> {
+                closeChannel();
+                channel = FileChannel.open(getNewPath(), StandardOpenOption.WRITE);
+                appendRecord(record);
+                Files.move(getNewPath(), path, StandardCopyOption.ATOMIC_MOVE);
+                DurableFiles.syncPath(path.resolveSibling("."));
+            });
+        }
     }
 
     private void writeOrFail(byte[] nextDigest, Write write) throws IOException {
@@ -246,8 +312,16 @@ public final class RaftFile implements RaftStore, Closeable {
     public void persistSnapshotChunk(SnapshotChunk chunk) throws IOException {
         List<LogEntry> tail = getEntriesFrom(chunk.getIndex());
         boolean isMatching = !tail.isEmpty() && tail.get(0).getTerm() == chunk.getTerm();
-        replaceImage(
-                new RaftImage(term, chunk, isMatching ? List.copyOf(tail.subList(1, tail.size())) : List.of(), false));
+        RaftImage image =
+                new RaftImage(term, chunk, isMatching ? List.copyOf(tail.subList(1, tail.size())) : List.of(), false);
+        if (isMatching && chunk.getOperation() instanceof DeferredSnapshot) {
+            finishCompaction();
+            flush();
+            setImage(image);
+            startCompaction(new RaftImage(term, chunk, List.of(), false));
+        } else {
+            replaceImage(image);
+        }
     }
 
     /** Does nothing: {@link #persistSnapshotChunk} has dropped these entries. */
@@ -268,6 +342,7 @@ public final class RaftFile implements RaftStore, Closeable {
 
     @Override
     public void close() throws IOException {
+        awaitCompaction();
         try (marker) {
             closeChannel();
         }

@@ -51,7 +51,7 @@ public record RaftImage(int term, SnapshotChunk snapshot, List<LogEntry> entries
 
     /** Returns the encoded state of the snapshot, which is empty at index 0. */
     public byte[] getSnapshotBytes() {
-        return (byte[]) snapshot.getOperation();
+        return DeferredSnapshot.getBytes(snapshot.getOperation());
     }
 
     /** Returns the state of the snapshot, or the empty one of {@code federation} at index 0. */

@@ -24,7 +24,7 @@ public final class SnapshotCodec {
 
     private SnapshotCodec() {}
 
-    /** Uses several threads, since the Raft thread waits for it and sends no heartbeat meanwhile. */
+    /** Uses several threads, since a leader waits for it if a follower needs the snapshot at once. */
     public static byte[] encodeState(LogState state) {
         ForkJoinTask<byte[]> directory = ForkJoinTask.adapt(() -> Binary.encode(state.directory()::writeTo))
                 .fork();

@@ -1,5 +1,6 @@
 package org.hopproof.log.replica;
 
+import org.hopproof.log.storage.DeferredSnapshot;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.microraft.model.log.LogEntry;
@@ -214,7 +215,7 @@ class ReplayTest {
         List<Object> chunks = new ArrayList<>();
         stateMachine.takeSnapshot(5, chunks::add);
 
-        assertThat(chunks).singleElement().isEqualTo(Binary.encode(buildExpectedDirectory(5)::writeTo));
+        assertThat(chunks).map(DeferredSnapshot::getBytes).singleElement().isEqualTo(Binary.encode(buildExpectedDirectory(5)::writeTo));
     }
 
     @Test

@@ -1,5 +1,9 @@
 package org.hopproof.log.storage;
 
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.hopproof.net.Polling;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -127,6 +131,69 @@ class RaftFileTest {
         appendEntry(2, 5);
 
         assertThat(reopenFile().getImage().entries()).map(LogEntry::getTerm).containsExactly(1, 5);
+    }
+
+    private void takeSnapshot(long index, Callable<byte[]> encoder) throws IOException {
+        file.persistSnapshotChunk(RaftCodec.FACTORY
+                .createSnapshotChunkBuilder()
+                .setIndex(index)
+                .setTerm(1)
+                .setGroupMembersView(RaftCodec.createMembers(0, List.of()))
+                .setOperation(new DeferredSnapshot(encoder))
+                .setSnapshotChunkIndex(0)
+                .setSnapshotChunkCount(1)
+                .build());
+    }
+
+    /** Returns the snapshot's index, and then each entry's term, as a restart would find them now. */
+    private List<Long> readAfterCrash() throws IOException {
+        try (RaftFile reopened = reopenFile()) {
+            assertThat(reopened.isCurrent()).isTrue();
+            return Stream.concat(
+                            Stream.of(reopened.getSnapshotIndex()),
+                            reopened.getImage().entries().stream().map(entry -> (long) entry.getTerm()))
+                    .toList();
+        }
+    }
+
+    @Test
+    void entriesAreDurableWhileAnotherThreadWritesASnapshotAndAfterwards() throws IOException {
+        CompletableFuture<byte[]> encoded = new CompletableFuture<>();
+        file.persistLogEntries(List.of(RaftCodec.createEntry(4, 1, new byte[40])));
+        takeSnapshot(4, encoded::get);
+        appendEntry(5, 1);
+        appendEntry(6, 1);
+        file.truncateLogEntriesFrom(6);
+        appendEntry(6, 2);
+        assertThat(readAfterCrash()).containsExactly(0L, 1L, 1L, 1L, 1L, 1L, 2L);
+
+        encoded.complete(new byte[] {7});
+        Polling.waitUntil(() -> {
+            file.flush();
+            return readAfterCrash().get(0) == 4;
+        });
+        appendEntry(7, 3);
+        assertThat(readAfterCrash()).containsExactly(4L, 1L, 2L, 3L);
+        assertThat(reopenFile().getImage().getSnapshotBytes()).containsExactly(7);
+    }
+
+    @Test
+    void snapshotWaitsUntilThePreviousOneIsDurable() throws IOException {
+        CompletableFuture<byte[]> second = new CompletableFuture<>();
+        takeSnapshot(1, () -> new byte[1]);
+        takeSnapshot(2, second::get);
+        assertThat(readAfterCrash()).containsExactly(1L, 1L, 1L);
+        second.complete(new byte[1]);
+    }
+
+    @Test
+    void failedSnapshotKeepsTheOldFileAndFailsLaterWrites() throws IOException {
+        takeSnapshot(1, () -> {
+            throw new IOException("No space left on device");
+        });
+        assertThatThrownBy(() -> takeSnapshot(2, () -> new byte[1])).hasMessageContaining("No space left");
+        assertThatThrownBy(() -> appendEntry(4, 1)).hasMessageContaining("No space left");
+        assertThat(readAfterCrash()).containsExactly(0L, 1L, 1L, 1L);
     }
 
     @Test
