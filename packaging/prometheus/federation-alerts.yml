@@ -34,6 +34,14 @@ groups:
           summary: "Log replica {{ $labels.instance }} cannot complete its history file"
           description: No reachable replica has the missing blocks, so an export fails. Restore history.log from a backup.
 
+      - alert: HopproofReplicaLacksCiphertexts
+        expr: hopproof_replica_lacks_ciphertexts > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "Log replica {{ $labels.instance }} has lost a network's encrypted record"
+          description: No reachable replica has it, and no running host has written it again. Start every replica, or restore ciphertexts.db from a backup.
+
       - alert: HopproofRelayDown
         expr: up{job="hopproof-relay"} == 0
         for: 1m

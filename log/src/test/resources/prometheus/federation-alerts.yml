@@ -66,6 +66,21 @@ tests:
               summary: Log replica a cannot complete its history file
               description: No reachable replica has the missing blocks, so an export fails. Restore history.log from a backup.
 
+  - name: HopproofReplicaLacksCiphertexts
+    interval: 1m
+    input_series:
+      - {series: 'hopproof_replica_lacks_ciphertexts{instance="a"}', values: 1x20}
+      - {series: 'hopproof_replica_lacks_ciphertexts{instance="b"}', values: 1 1 0x18}
+    alert_rule_test:
+      - {eval_time: 9m, alertname: HopproofReplicaLacksCiphertexts, exp_alerts: []}
+      - eval_time: 15m
+        alertname: HopproofReplicaLacksCiphertexts
+        exp_alerts:
+          - exp_labels: {instance: a, severity: warning}
+            exp_annotations:
+              summary: Log replica a has lost a network's encrypted record
+              description: No reachable replica has it, and no running host has written it again. Start every replica, or restore ciphertexts.db from a backup.
+
   - name: HopproofRelayDown
     interval: 1m
     input_series:

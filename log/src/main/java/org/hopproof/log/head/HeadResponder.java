@@ -10,6 +10,7 @@ import org.hopproof.log.directory.ChainHead;
 import org.hopproof.log.directory.Directory;
 import org.hopproof.log.proto.HeadProto;
 import org.hopproof.log.register.CiphertextHash;
+import org.hopproof.log.register.LostRegisters;
 import org.hopproof.log.wire.DirectoryUpdate;
 import org.hopproof.log.wire.Messages;
 import org.hopproof.net.Fingerprint;
@@ -44,12 +45,15 @@ public final class HeadResponder {
     private final HeadCipher cipher = new HeadCipher();
     private final ReadKeys keys;
     private final FeedView view;
+    private final LostRegisters lostRegisters;
     private final History history;
     private final HeadProto.HeadReply commonReply;
 
-    public HeadResponder(ReadKeys keys, FeedView view, History history, boolean areVotersPublished) {
+    public HeadResponder(
+            ReadKeys keys, FeedView view, LostRegisters lostRegisters, History history, boolean areVotersPublished) {
         this.keys = keys;
         this.view = view;
+        this.lostRegisters = lostRegisters;
         this.history = history;
         Directory directory = view.state().directory();
         commonReply = HeadProto.HeadReply.newBuilder()
@@ -108,9 +112,10 @@ public final class HeadResponder {
         if (ancestor == null) {
             return null;
         }
-        boolean isDigestEqual = CiphertextHash.fromBytes(
-                        request.getRegisterDigest().toByteArray())
-                .equals(view.state().registers().getDigest(host));
+        boolean isDigestEqual = lostRegisters.confirmsDigest(
+                view.state().registers(),
+                host,
+                CiphertextHash.fromBytes(request.getRegisterDigest().toByteArray()));
         return commonReply.toBuilder()
                 .setAncestor(Heads.encodeHead(ancestor))
                 .setIsConfirmed(isDigestEqual || !request.getAsksAboutRegisters())

@@ -1,6 +1,5 @@
 package org.hopproof.log.replica;
 
-import org.hopproof.log.storage.DeferredSnapshot;
 import com.google.protobuf.ByteString;
 import io.microraft.model.log.SnapshotChunk;
 import io.netty.buffer.ByteBuf;
@@ -11,10 +10,12 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.hopproof.log.proto.LogProto;
 import org.hopproof.log.register.CiphertextHash;
+import org.hopproof.log.register.LostRegisters;
 import org.hopproof.log.register.Register;
 import org.hopproof.log.register.RegisterQuery;
 import org.hopproof.log.register.RegisterTable;
 import org.hopproof.log.storage.CiphertextStore;
+import org.hopproof.log.storage.DeferredSnapshot;
 import org.hopproof.log.wire.Messages;
 import org.hopproof.log.wire.Method;
 import org.hopproof.log.wire.RegisterCodec;
@@ -67,13 +68,18 @@ final class CiphertextFetcher {
                 .toList();
     }
 
-    /** Fetches what a damaged disk has lost, from those {@code replicas} that answer. */
+    /** Fetches what a damaged disk has lost, from those {@code replicas} that answer, and tells the feed what is still missing. */
     void repairStore(List<HostRecord> replicas) throws IOException {
         for (HostRecord replica : replicas) {
             if (!replica.fingerprint().equals(self)) {
                 fetchCiphertexts(listMissing(), replica);
             }
         }
+        RegisterTable registers = feed.getState().registers();
+        feed.lostRegisters = LostRegisters.of(listMissing().stream()
+                .map(key -> registers.findRegister(key.asn()))
+                .filter(Objects::nonNull)
+                .toList());
     }
 
     /** Returns whether {@code source} has answered for each of {@code keys}. The next request overlaps with each flush. */

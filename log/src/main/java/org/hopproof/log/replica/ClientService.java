@@ -16,6 +16,7 @@ import org.hopproof.core.path.Asn;
 import org.hopproof.log.directory.Directory;
 import org.hopproof.log.register.CiphertextHash;
 import org.hopproof.log.register.LogState;
+import org.hopproof.log.register.LostRegisters;
 import org.hopproof.log.register.RegisterQuery;
 import org.hopproof.log.register.RegisterRead;
 import org.hopproof.log.storage.CiphertextStore;
@@ -203,12 +204,13 @@ final class ClientService {
             throw new CompletionException(e);
         }
         CiphertextHash digest = request.registerDigest();
+        LostRegisters lost = feed.lostRegisters;
         boolean isDigestEqual =
-                digest == null || digest.equals(read.state().registers().getDigest(client.key()));
+                digest == null || lost.confirmsDigest(read.state().registers(), client.key(), digest);
         Map<Integer, RegisterRead> reads = new HashMap<>();
         Iterator<RegisterQuery> queries = request.queries().iterator();
         for (int length = 0; length < TARGET_READ_LENGTH && queries.hasNext(); ) {
-            RegisterQuery query = queries.next();
+            RegisterQuery query = lost.adjustQuery(queries.next());
             RegisterRead change = read.state()
                     .readRegister(
                             client.key(),

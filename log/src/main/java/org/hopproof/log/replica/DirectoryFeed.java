@@ -13,6 +13,7 @@ import org.hopproof.log.directory.StateHasher;
 import org.hopproof.log.head.FeedView;
 import org.hopproof.log.head.RecentDeltas;
 import org.hopproof.log.register.LogState;
+import org.hopproof.log.register.LostRegisters;
 import org.hopproof.log.register.RegisterTable;
 import org.hopproof.log.storage.HistoryFile;
 import org.hopproof.log.wire.DirectoryUpdate;
@@ -31,6 +32,8 @@ final class DirectoryFeed {
     record Read(LogState state, DirectoryUpdate update) {}
 
     private record Snapshot(long height, byte[] encoded) {}
+
+    volatile LostRegisters lostRegisters = LostRegisters.NONE;
 
     private final HistoryFile history;
     private final Object snapshotLock = new Object();

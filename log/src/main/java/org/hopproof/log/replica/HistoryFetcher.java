@@ -1,11 +1,11 @@
 package org.hopproof.log.replica;
 
-import org.hopproof.log.storage.DeferredSnapshot;
 import io.microraft.model.log.SnapshotChunk;
 import java.io.IOException;
 import java.util.List;
 import org.hopproof.log.directory.Block;
 import org.hopproof.log.directory.ChainHead;
+import org.hopproof.log.storage.DeferredSnapshot;
 import org.hopproof.log.storage.HistoryFile;
 import org.hopproof.log.wire.ReplicaStatus;
 import org.hopproof.log.wire.SnapshotCodec;

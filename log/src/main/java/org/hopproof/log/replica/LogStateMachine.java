@@ -1,6 +1,5 @@
 package org.hopproof.log.replica;
 
-import org.hopproof.log.storage.DeferredSnapshot;
 import io.microraft.statemachine.StateMachine;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -13,6 +12,7 @@ import org.hopproof.log.register.LogEditor;
 import org.hopproof.log.register.LogRequest;
 import org.hopproof.log.register.LogState;
 import org.hopproof.log.storage.CiphertextStore;
+import org.hopproof.log.storage.DeferredSnapshot;
 import org.hopproof.log.storage.HistoryFile;
 import org.hopproof.log.storage.RaftImage;
 import org.hopproof.log.wire.EntryCodec;

@@ -71,9 +71,10 @@ final class RelayedReadService implements AutoCloseable {
         boolean areVotersPublished = Set.copyOf(voters.get())
                 .equals(Set.copyOf(view.state().directory().getFederation().replicas()));
         try {
-            return Unpooled.wrappedBuffer(new HeadResponder(keys, view, history::findHead, areVotersPublished)
-                    .answerBatch(batch)
-                    .toByteArray());
+            return Unpooled.wrappedBuffer(
+                    new HeadResponder(keys, view, feed.lostRegisters, history::findHead, areVotersPublished)
+                            .answerBatch(batch)
+                            .toByteArray());
         } catch (IOException e) {
             throw new CompletionException(e);
         }

@@ -1,8 +1,5 @@
 package org.hopproof.log.storage;
 
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
-import org.hopproof.net.TaskGuard;
 import io.microraft.model.log.LogEntry;
 import io.microraft.model.log.RaftGroupMembersView;
 import io.microraft.model.log.SnapshotChunk;
@@ -19,9 +16,12 @@ import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import org.hopproof.core.crypto.Sha256;
 import org.hopproof.net.Binary;
 import org.hopproof.net.DurableFiles;
+import org.hopproof.net.TaskGuard;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -8,14 +8,17 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.hopproof.log.directory.Command;
 import org.hopproof.log.directory.Commands;
+import org.hopproof.log.directory.Directory;
 import org.hopproof.log.directory.NetworkKeys;
 import org.hopproof.log.register.CiphertextHash;
 import org.hopproof.log.register.LogRequest;
+import org.hopproof.log.register.RegisterQuery;
 import org.hopproof.log.register.RegisterRead;
 import org.hopproof.log.register.Transaction;
 import org.hopproof.log.register.Writers;
@@ -143,6 +146,16 @@ class RegisterDurabilityTest {
             assertThat(host.readRegistersFrom(index)).containsEntry(1, new RegisterRead.Unreadable(hash));
             assertThat(group.getReplica(index).ciphertextFetcher.listMissing()).hasSize(1);
         }
+        List<RegisterQuery> current =
+                host.acknowledged.keySet().stream().map(host::createQuery).toList();
+        Directory known = group.readFrom(0);
+        TestGroup.waitUntil(
+                "a host with the current hashes is told",
+                () -> host.client
+                        .sync(known, current)
+                        .join()
+                        .changes()
+                        .equals(Map.of(1, new RegisterRead.Unreadable(hash))));
 
         host.submitAll(
                 List.of(new Transaction(1, hash, Writers.of(host.identity.getFingerprint()), lost, List.of(), null)));

@@ -1,6 +1,5 @@
 package org.hopproof.log.replica;
 
-import org.hopproof.log.storage.DeferredSnapshot;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.microraft.model.log.LogEntry;
@@ -19,6 +18,7 @@ import org.hopproof.log.directory.Federation;
 import org.hopproof.log.directory.SigningKey;
 import org.hopproof.log.directory.StateHasher;
 import org.hopproof.log.storage.CiphertextStore;
+import org.hopproof.log.storage.DeferredSnapshot;
 import org.hopproof.log.storage.HistoryFile;
 import org.hopproof.log.storage.RaftCodec;
 import org.hopproof.log.storage.RaftImage;
@@ -215,7 +215,10 @@ class ReplayTest {
         List<Object> chunks = new ArrayList<>();
         stateMachine.takeSnapshot(5, chunks::add);
 
-        assertThat(chunks).map(DeferredSnapshot::getBytes).singleElement().isEqualTo(Binary.encode(buildExpectedDirectory(5)::writeTo));
+        assertThat(chunks)
+                .map(DeferredSnapshot::getBytes)
+                .singleElement()
+                .isEqualTo(Binary.encode(buildExpectedDirectory(5)::writeTo));
     }
 
     @Test

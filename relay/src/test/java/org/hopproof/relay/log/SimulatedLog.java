@@ -21,6 +21,7 @@ import org.hopproof.log.head.RecentDeltas;
 import org.hopproof.log.proto.HeadProto;
 import org.hopproof.log.register.LogRequest;
 import org.hopproof.log.register.LogState;
+import org.hopproof.log.register.LostRegisters;
 import org.hopproof.log.register.RegisterLog;
 import org.hopproof.log.wire.Messages;
 
@@ -100,7 +101,7 @@ final class SimulatedLog {
     byte[] answerBatch(ReadKeys keys, byte[] batch) {
         FeedView view = new FeedView(0, log.getState(), deltas, new StateHasher().computeDigest(getDirectory()));
         try {
-            return new HeadResponder(keys, view, this::findHead, true)
+            return new HeadResponder(keys, view, LostRegisters.NONE, this::findHead, true)
                     .answerBatch(Messages.parseMessage(HeadProto.HeadBatch.parser(), batch))
                     .toByteArray();
         } catch (IOException e) {
