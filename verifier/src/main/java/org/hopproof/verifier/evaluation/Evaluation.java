@@ -88,6 +88,7 @@ public final class Evaluation extends SlotTable<PathSource> {
 
     private static final int END_INDEX_BITS = 9;
     private static final int SLOT_BITS = 22;
+    private static final int NO_HOP = -1;
 
     /** Valid during a step, like the following fields. */
     public final NormalizedPath path = new NormalizedPath();
@@ -111,6 +112,11 @@ public final class Evaluation extends SlotTable<PathSource> {
     int awaitedCount;
 
     private final int loopIndex;
+
+    /** The tokens of the hop {@link #tokenHop}. */
+    private final long[] tokenHalves = new long[PathStore.HALVES_PER_HOP];
+
+    private int tokenHop;
 
     Evaluation(int loopIndex) {
         super(4);
@@ -189,11 +195,16 @@ public final class Evaluation extends SlotTable<PathSource> {
 
     void loadPath() {
         getOwner().store.loadPath(getPathId(), path);
+        tokenHop = NO_HOP;
     }
 
-    /** See {@link PathStore#getTokenHalf}. */
+    /** See {@link PathStore#getTokenHalf}. It follows {@link #loadPath}. */
     long getTokenHalf(int endIndex, int half) {
-        return getOwner().store.getTokenHalf(getPathId(), endIndex, half);
+        if (endIndex >> 1 != tokenHop) {
+            tokenHop = endIndex >> 1;
+            getOwner().store.loadTokenHalves(getPathId(), tokenHop, tokenHalves);
+        }
+        return tokenHalves[2 * (endIndex & 1) + half];
     }
 
     int getEndFlags(int endIndex) {

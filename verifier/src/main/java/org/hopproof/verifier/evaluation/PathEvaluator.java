@@ -1,5 +1,6 @@
 package org.hopproof.verifier.evaluation;
 
+import org.hopproof.verifier.path.HopCodes;
 import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import org.hopproof.core.path.NormalizedPath;
@@ -27,9 +28,6 @@ import org.hopproof.verifier.fetch.LogReader;
  * current epochs, so a verdict never mixes two epochs of a network. The fields describe the path that was read last.
  */
 final class PathEvaluator {
-    /** The code of a hop in {@link Result#hopCodes}, by its two answers. */
-    private static final byte[] HOP_CODES = computeHopCodes();
-
     private static final int PROVIDER = Answer.PROVIDER.ordinal();
     private static final Relation[] RELATIONS = Relation.values();
 
@@ -117,7 +115,7 @@ final class PathEvaluator {
     void citeExclusion(int endIndex, int epoch) {
         int hop = endIndex >> 1;
         int answers = (result.hopCodes[hop] & 15) | Answer.NOT_PROVIDER.ordinal() << (2 * (endIndex & 1));
-        result.hopCodes[hop] = HOP_CODES[answers];
+        result.hopCodes[hop] = HopCodes.getCode(answers);
         result.epochs[endIndex] = epoch;
     }
 
@@ -128,18 +126,6 @@ final class PathEvaluator {
                 result, path.getHopCount(), RELATIONS[relationOrdinal], path.getRole(), isRefused)) {
             source.reportBlockedHop(path.getEndAsn(endIndex), path.getEndAsn(endIndex ^ 1));
         }
-    }
-
-    private static byte[] computeHopCodes() {
-        Result hop = new Result();
-        byte[] codes = new byte[16];
-        for (Answer sender : Answer.values()) {
-            for (Answer receiver : Answer.values()) {
-                hop.setHop(0, VerdictRules.getHopType(sender, receiver), sender, 0, receiver, 0);
-                codes[receiver.ordinal() << 2 | sender.ordinal()] = hop.hopCodes[0];
-            }
-        }
-        return codes;
     }
 
     private void readHops(int[] asns, int hopCount, long[] batchWords, int offset) {
@@ -159,7 +145,7 @@ final class PathEvaluator {
             words[2 * hop + 1] = receiver;
             int senderAnswer = LinkEnd.getAnswerCode(sender);
             int receiverAnswer = LinkEnd.getAnswerCode(receiver);
-            codes[hop] = HOP_CODES[receiverAnswer << 2 | senderAnswer];
+            codes[hop] = HopCodes.getCode(receiverAnswer << 2 | senderAnswer);
             epochs[2 * hop] = LinkEnd.getEpoch(sender);
             epochs[2 * hop + 1] = LinkEnd.getEpoch(receiver);
             resultAsns[hop + 1] = asns[hop + 1];

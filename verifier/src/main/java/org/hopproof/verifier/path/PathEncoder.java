@@ -44,8 +44,43 @@ public final class PathEncoder {
         return size;
     }
 
-    /** Encodes {@code path} with the tokens of {@code update}, from which it was loaded. */
+    /**
+     * Encodes {@code path} with the tokens of {@code update}, from which it was loaded. A record of a usual size lists them
+     * unparsed, since most hops are never asked. A longer list would be searched too often.
+     */
     public void encodePath(NormalizedPath path, Update update) {
+        int length = path.length;
+        int offset = PathStore.getTokensOffset(length);
+        int endOffset = 3 * update.communityCount;
+        if (offset + endOffset > PathStore.MAX_USUAL_SIZE) {
+            encodeParsedPath(path, update);
+            return;
+        }
+        int[] target = record;
+        int[] asns = path.asns;
+        for (int position = 0; position < length; position++) {
+            target[PathStore.ASNS + position] = asns[position];
+            target[PathStore.ASNS + length + position] = 0;
+        }
+        int[] communities = update.communities;
+        int listedCount = 0;
+        for (int source = 0; source < endOffset; source += 3) {
+            int high = communities[source + 1];
+            int low = communities[source + 2];
+            if (getKind(communities, source) >>> 2 == 0 && LinkTokens.getToken(high, low) != 0) {
+                target[offset] = communities[source];
+                target[offset + 1] = high;
+                target[offset + 2] = low;
+                offset += 3;
+                listedCount++;
+            }
+        }
+        size = offset;
+        target[PathStore.SHAPE] = listedCount << 16 | path.getRole().ordinal() << 8 | length;
+    }
+
+    /** Like {@link #encodePath}, in the form that {@link #shareTokens} needs. */
+    public void encodeParsedPath(NormalizedPath path, Update update) {
         int length = path.length;
         int[] asns = path.asns;
         int tokensOffset = PathStore.getTokensOffset(length);
@@ -97,7 +132,7 @@ public final class PathEncoder {
     }
 
     /** Returns 0 to 3 for a token: bit 0 is set if the sender of its hop attached it, and bit 1 for a second half. */
-    private static int getKind(int[] communities, int offset) {
+    static int getKind(int[] communities, int offset) {
         return LinkTokens.getMarker(communities[offset + 1]) - LinkTokens.IMPORT_MARKER;
     }
 
@@ -121,10 +156,9 @@ public final class PathEncoder {
                 int endIndex = 2 * (next - 1) - (~kind & 1);
                 if (asns[next - 1] == network && endIndex >= 0 && endIndex < endCount) {
                     int halfOffset = tokensOffset + PathStore.getHalfOffset(endIndex, kind >> 1);
-                    long other = PathStore.readLong(target, halfOffset);
-                    boolean isAmbiguous = other != 0 && other != token;
-                    PathStore.writeLong(target, halfOffset, isAmbiguous ? PathStore.AMBIGUOUS : token);
-                    found |= isAmbiguous ? FOUND_AMBIGUOUS : FOUND_TOKEN;
+                    long half = PathStore.addCandidate(PathStore.readLong(target, halfOffset), token);
+                    PathStore.writeLong(target, halfOffset, half);
+                    found |= half == PathStore.AMBIGUOUS ? FOUND_AMBIGUOUS : FOUND_TOKEN;
                 }
             }
         }

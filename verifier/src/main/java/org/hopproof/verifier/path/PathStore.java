@@ -1,5 +1,6 @@
 package org.hopproof.verifier.path;
 
+import org.hopproof.core.verdict.Answer;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
 import java.util.Objects;
@@ -16,9 +17,14 @@ import org.jspecify.annotations.Nullable;
  * Paths with their link tokens, as variable-length records in pages, so that growth copies nothing. A path's id is the
  * sum of the sizes of the records before it. An {@code endIndex} is as in {@link NormalizedPath}. Not thread-safe.
  *
- * <p>A record is the header, the ASNs, a citation word for each ASN, and the tokens. These are absent, or an id of {@link
- * SharedTokens} for each hop, or the four token halves of each hop followed, if one is ambiguous, by the communities of the
- * first halves.
+ * <p>A record is the header, the ASNs, a citation word for each ASN, the tokens of each hop, and a list of communities. It
+ * has one of three forms:
+ *
+ * <ul>
+ *   <li><i>Listed:</i> only the list, with every token as it was received. A hop's tokens are parsed when it is asked.
+ *   <li><i>Parsed:</i> the four token halves of each hop. If one is ambiguous, the list has the first halves.
+ *   <li><i>Shared:</i> an id of {@link SharedTokens} for each hop.
+ * </ul>
  */
 public class PathStore {
     /** The id of the first record. */
@@ -26,6 +32,9 @@ public class PathStore {
 
     /** Stands for a half that has several distinct candidates. */
     public static final long AMBIGUOUS = -1;
+
+    /** The halves of a hop's tokens: the sender's two, and then the receiver's. */
+    public static final int HALVES_PER_HOP = 4;
 
     /** The ints at the start of the header that belong to a subclass. */
     protected static final int OWN_FIELD_COUNT = 4;
@@ -39,8 +48,8 @@ public class PathStore {
     static final int ASNS = SHAPE + 1;
     static final int SHARED_HOP_SIZE = 1;
 
-    /** Above the size of a path of 13 ASNs with all of its tokens. */
-    private static final int MAX_USUAL_SIZE = 132;
+    /** The size of a listed path of 9 ASNs with all of its tokens, and above that of a parsed one of 13. */
+    static final int MAX_USUAL_SIZE = 132;
 
     // A citation word has the network's epoch (16 bits), the code of the hop that it sends (8), and 4 flags for each
     // end
@@ -57,6 +66,11 @@ public class PathStore {
 
     private static final int[] NO_RECORDS = {};
     private static final Role[] ROLES = Role.values();
+
+    /** The code of a hop whose only answer is provider: from its sender, and from its receiver. */
+    private static final int[] PROVIDER_HOP_CODES = {
+        HopCodes.getCode(Answer.PROVIDER.ordinal()), HopCodes.getCode(Answer.PROVIDER.ordinal() << 2)
+    };
 
     /** Each holds the whole of the records that start in its range of ids. */
     private int[][] pages = {NO_RECORDS};
@@ -195,15 +209,47 @@ public class PathStore {
 
     /** Returns the only candidate for {@code half} (0 or 1) of an end's token, 0 for none, or {@link #AMBIGUOUS}. */
     public final long getTokenHalf(int id, int endIndex, int half) {
+        long[] halves = new long[HALVES_PER_HOP];
+        loadTokenHalves(id, endIndex >> 1, halves);
+        return halves[2 * (endIndex & 1) + half];
+    }
+
+    /** Sets {@link #HALVES_PER_HOP} elements of {@code halves} to the {@link #getTokenHalf} of both ends of {@code hop}. */
+    public final void loadTokenHalves(int id, int hop, long[] halves) {
         int[] page = getPage(id);
         int shape = page[getOffset(id) + SHAPE];
         int hopSize = getHopSize(shape);
-        int hopOffset = getOffset(id) + getTokensOffset(shape & 0xFF) + hopSize * (endIndex >> 1);
-        int halfOffset = getHalfOffset(endIndex & 1, half);
-        if (hopSize == SharedTokens.HOP_SIZE) {
-            return readLong(page, hopOffset + halfOffset);
+        int offset = getOffset(id) + getTokensOffset(shape & 0xFF) + hopSize * hop;
+        if (hopSize == 0) {
+            int senderOffset = getOffset(id) + ASNS + hop;
+            parseHalves(page, offset, shape >>> 16, page[senderOffset], page[senderOffset + 1], halves);
+            return;
         }
-        return hopSize == 0 ? 0 : Objects.requireNonNull(sharedTokens).getHalf(page[hopOffset], halfOffset);
+        for (int index = 0; index < HALVES_PER_HOP; index++) {
+            halves[index] = hopSize == SharedTokens.HOP_SIZE
+                    ? readLong(page, offset + 2 * index)
+                    : Objects.requireNonNull(sharedTokens).getHalf(page[offset], 2 * index);
+        }
+    }
+
+    private static void parseHalves(int[] page, int start, int count, int sender, int receiver, long[] halves) {
+        halves[0] = 0;
+        halves[1] = 0;
+        halves[2] = 0;
+        halves[3] = 0;
+        for (int offset = start, end = start + 3 * count; offset < end; offset += 3) {
+            int kind = PathEncoder.getKind(page, offset);
+            int senderMask = -(kind & 1);
+            if (page[offset] == ((sender & senderMask) | (receiver & ~senderMask))) {
+                int index = 2 * (~kind & 1) + (kind >> 1);
+                halves[index] = addCandidate(halves[index], LinkTokens.getToken(page[offset + 1], page[offset + 2]));
+            }
+        }
+    }
+
+    /** Returns what {@code half} becomes with a further candidate. */
+    static long addCandidate(long half, long candidate) {
+        return half == 0 || half == candidate ? candidate : AMBIGUOUS;
     }
 
     /** Adds every candidate for the first half of an end's token to {@code candidates}. */
@@ -257,10 +303,26 @@ public class PathStore {
     /** Clears the flags of every end, except {@code flags}. */
     public final void retainEndFlags(int id, int flags) {
         int[] page = getPage(id);
-        int length = getLength(id);
+        int length = page[getOffset(id) + SHAPE] & 0xFF;
         for (int offset = getOffset(id) + ASNS + length, end = offset + length; offset < end; offset++) {
             page[offset] &= ~END_FLAGS_MASK | flags * 0x11;
         }
+    }
+
+    /**
+     * Adds the answer provider of the end at {@code endIndex} to the hops of {@link #storeCitations}. Returns false, and
+     * changes nothing, if its hop has an answer already or {@code epoch} is too large.
+     */
+    public final boolean citeProvider(int id, int endIndex, int epoch) {
+        int[] page = getPage(id);
+        int offset = getOffset(id) + ASNS + (page[getOffset(id) + SHAPE] & 0xFF) + (endIndex >> 1);
+        if ((page[offset] >> HOP_CODE_SHIFT & 0xFF) != 0 || epoch >>> EPOCH_SHIFT != 0) {
+            return false;
+        }
+        int side = endIndex & 1;
+        page[offset] |= PROVIDER_HOP_CODES[side] << HOP_CODE_SHIFT;
+        page[offset + side] = epoch << EPOCH_SHIFT | (page[offset + side] & (1 << EPOCH_SHIFT) - 1);
+        return true;
     }
 
     /**
@@ -269,17 +331,23 @@ public class PathStore {
      */
     public final boolean storeCitations(int id, Result result) {
         int[] page = getPage(id);
-        int length = getLength(id);
+        int length = page[getOffset(id) + SHAPE] & 0xFF;
         int offset = getOffset(id) + ASNS + length;
+        byte[] codes = result.hopCodes;
+        int[] epochs = result.epochs;
         int epochBits = 0;
         int receiverEpoch = 0;
-        for (int hop = 0; hop < length; hop++) {
-            int code = hop < result.hopCount ? result.hopCodes[hop] : 0;
+        for (int hop = 0; hop < result.hopCount; hop++) {
+            int code = codes[hop];
             // Both answers of a network are of its current epoch.
-            int epoch = (code & 3) == 0 ? receiverEpoch : result.getSenderEpoch(hop);
-            receiverEpoch = (code & 12) == 0 ? 0 : result.getReceiverEpoch(hop);
+            int epoch = receiverEpoch | (epochs[2 * hop] & -(code & 3) >> 31);
+            receiverEpoch = epochs[2 * hop + 1] & -(code & 12) >> 31;
             epochBits |= epoch;
             page[offset + hop] = epoch << EPOCH_SHIFT | code << HOP_CODE_SHIFT | (page[offset + hop] & END_FLAGS_MASK);
+        }
+        if (result.hopCount < length) {
+            epochBits |= receiverEpoch;
+            page[offset + length - 1] = receiverEpoch << EPOCH_SHIFT;
         }
         return epochBits >>> EPOCH_SHIFT == 0;
     }
@@ -287,19 +355,28 @@ public class PathStore {
     /** Resets {@code result} to the hops of {@link #storeCitations}. It sets no verdict. */
     public final void loadCitations(int id, int ownAsn, int ownEpoch, Result result) {
         int[] page = getPage(id);
-        int length = getLength(id);
+        int shape = page[getOffset(id) + SHAPE];
+        int length = shape & 0xFF;
         int offset = getOffset(id) + ASNS;
-        int hopCount = getRole(id) == Role.OBSERVER ? length - 1 : length;
-        result.reset(hopCount);
-        result.asns[0] = page[offset];
-        for (int hop = 0; hop < hopCount; hop++) {
-            int word = page[offset + length + hop];
-            boolean isOwnHop = hop == length - 1;
-            result.hopCodes[hop] = (byte) (word >> HOP_CODE_SHIFT);
-            result.asns[hop + 1] = isOwnHop ? ownAsn : page[offset + hop + 1];
-            result.epochs[2 * hop] = word >>> EPOCH_SHIFT;
-            result.epochs[2 * hop + 1] = isOwnHop ? ownEpoch : page[offset + length + hop + 1] >>> EPOCH_SHIFT;
+        // The hop to the verifier is written for an observer too, and then not counted.
+        result.reset(length);
+        byte[] codes = result.hopCodes;
+        int[] epochs = result.epochs;
+        int[] asns = result.asns;
+        int word = page[offset + length];
+        for (int hop = 0; hop < length - 1; hop++) {
+            asns[hop] = page[offset + hop];
+            codes[hop] = (byte) (word >> HOP_CODE_SHIFT);
+            epochs[2 * hop] = word >>> EPOCH_SHIFT;
+            word = page[offset + length + hop + 1];
+            epochs[2 * hop + 1] = word >>> EPOCH_SHIFT;
         }
+        asns[length - 1] = page[offset + length - 1];
+        asns[length] = ownAsn;
+        codes[length - 1] = (byte) (word >> HOP_CODE_SHIFT);
+        epochs[2 * length - 2] = word >>> EPOCH_SHIFT;
+        epochs[2 * length - 1] = ownEpoch;
+        result.hopCount = (shape >> 8 & 15) == Role.OBSERVER.ordinal() ? length - 1 : length;
     }
 
     /** Returns the id after the last record. Ids from {@link #FIRST_ID} to here are reached by {@link #getNextId}. */
