@@ -79,8 +79,9 @@ public final class NetworkVerifier implements Verifier, WatchedTable {
         if (cache == null) {
             cache = new AnswerCache(group.answerMemory);
         }
-        Querier querier = new Querier(asn, cache, null);
-        return (eventLoop, listener) -> new Session(this, querier, name, group.getLoop(eventLoop), listener);
+        AnswerCache shared = cache;
+        return (eventLoop, listener) ->
+                new Session(this, new Querier(asn, shared, null), name, group.getLoop(eventLoop), listener);
     }
 
     @Override

@@ -7,7 +7,7 @@ import org.hopproof.core.path.Update;
 import org.hopproof.core.verdict.Reason;
 import org.hopproof.core.verdict.Result;
 import org.hopproof.core.verdict.Verdict;
-import org.hopproof.verifier.cache.LinkBatch;
+import org.hopproof.verifier.evaluation.Pipeline;
 import org.hopproof.verifier.evaluation.Evaluation;
 import org.hopproof.verifier.evaluation.PathSource;
 import org.hopproof.verifier.fetch.EvidenceCollector;
@@ -53,9 +53,9 @@ final class Session implements VerifierSession, RouteTable.Listener {
     @Override
     public void verify(long requestId, Update update, boolean withEvidence) {
         recordArrival();
-        querier.cache().recordUse(loop.log.getNowMillis());
+        querier.getCache().recordUse(loop.log.getNowMillis());
         NormalizedPath path = loop.pipeline.getScratchPath();
-        String error = path.loadUpdate(update, querier.asn());
+        String error = path.loadUpdate(update, querier.getAsn());
         Result result = error != null
                 ? Result.refuse(Reason.MALFORMED_PATH, error)
                 : withEvidence ? null : loop.pipeline.readScratchPath(requests);
@@ -71,7 +71,7 @@ final class Session implements VerifierSession, RouteTable.Listener {
         loop.encoder.encodePath(path, update);
         loop.pipeline.submitPath(
                 target, target.addRequest(requestId, loop.encoder), arrivalMillis, Evaluation.FOREGROUND);
-        if (!isInBatch || ++submittedCount % LinkBatch.CAPACITY == 0) {
+        if (!isInBatch || ++submittedCount % Pipeline.BATCH_SIZE == 0) {
             loop.updates.runUpdates();
         }
     }

@@ -94,7 +94,7 @@ class RandomTrafficTest {
 
         assertThat(federation.isIdle()).isTrue();
         for (String counter : List.of(
-                "evaluation.usedCount",
+                "evaluations.usedCount",
                 "dispatcher.questions.usedCount",
                 "counters.openQuestionCount",
                 "counters.openLookupCount",

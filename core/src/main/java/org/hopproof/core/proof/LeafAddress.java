@@ -10,6 +10,8 @@ import org.hopproof.core.crypto.Blake3Lanes;
  * <p>This class and the batches avoid storing references: in an old object, each such store costs G1 a memory fence.
  */
 public final class LeafAddress {
+    public static final int ROOT_LONG_COUNT = 4;
+
     int network;
     int epoch;
     int shapeNumber;
@@ -28,6 +30,26 @@ public final class LeafAddress {
         root1 = (long) Blake3Lanes.LONG.get(roots, rootOffset + Long.BYTES);
         root2 = (long) Blake3Lanes.LONG.get(roots, rootOffset + 2 * Long.BYTES);
         root3 = (long) Blake3Lanes.LONG.get(roots, rootOffset + 3 * Long.BYTES);
+        return setCommitment(network, epoch, shape, leafCount);
+    }
+
+    /** The same for a root that {@link #copyRoot} has written. */
+    public LeafAddress setTree(int network, int epoch, TreeShape shape, int leafCount, long[] roots, int rootOffset) {
+        root0 = roots[rootOffset];
+        root1 = roots[rootOffset + 1];
+        root2 = roots[rootOffset + 2];
+        root3 = roots[rootOffset + 3];
+        return setCommitment(network, epoch, shape, leafCount);
+    }
+
+    /** Writes {@code root} to {@link #ROOT_LONG_COUNT} elements of {@code target}. */
+    public static void copyRoot(byte[] root, long[] target, int offset) {
+        for (int index = 0; index < ROOT_LONG_COUNT; index++) {
+            target[offset + index] = (long) Blake3Lanes.LONG.get(root, index * Long.BYTES);
+        }
+    }
+
+    private LeafAddress setCommitment(int network, int epoch, TreeShape shape, int leafCount) {
         this.network = network;
         this.epoch = epoch;
         this.leafCount = leafCount;
@@ -85,6 +107,10 @@ public final class LeafAddress {
 
     public int getNetwork() {
         return network;
+    }
+
+    public int getEpoch() {
+        return epoch;
     }
 
     public int getSubject() {

@@ -28,6 +28,10 @@ final class AsnIndex {
         return (int) slots[findSlot(asn)] - 1;
     }
 
+    int prefetchSlot(int asn) {
+        return (int) slots[HashCommon.mix(asn) & (slots.length - 1)];
+    }
+
     /** Gives {@code asn}, which must be absent, the next index. */
     void addAsn(int asn) {
         if (3 * ++size > 2 * slots.length) {

@@ -46,7 +46,7 @@ public final class Directory {
     // Columns of networks, so that the verifier's lookups touch one cache line each.
     final int[] asns;
     final int[] epochs;
-    final byte[][] roots;
+    final CommitmentRows commitments;
 
     /** For each network, the host of each slot, the leaf count and the shape number. A question needs all, and they change rarely. */
     final int[] proverRows;
@@ -68,11 +68,11 @@ public final class Directory {
         memberCount = editor.memberCount;
         networks = editor.buildNetworks();
         asns = editor.buildColumn(base -> base.asns, NetworkRecord::asn);
-        epochs = editor.buildColumn(base -> base.epochs, network -> network.shapeNumber() < 0 ? 0 : network.getEpoch());
+        epochs = editor.buildColumn(base -> base.epochs, NetworkRecord::getUsableEpoch);
         memberStates = editor.buildColumn(
                 base -> base.memberStates,
                 network -> network.isMember() ? Long.hashCode(network.securitySequence()) << 1 | 1 : 0);
-        roots = editor.buildRoots();
+        commitments = editor.buildCommitments(networks);
         proverRows = editor.buildColumn(
                 base -> base.proverRows,
                 ROW_WIDTH,
@@ -94,7 +94,7 @@ public final class Directory {
         asns = new int[0];
         epochs = asns;
         memberStates = asns;
-        roots = new byte[0][];
+        commitments = CommitmentRows.EMPTY;
         proverRows = asns;
         memberCount = 0;
     }
@@ -204,11 +204,34 @@ public final class Directory {
 
     /** Sets {@code address} to the leaf of a subject in the current commitment of the network at {@code index}. It may have none. */
     public LeafAddress locateLeaf(int index, int subjectIndex, LeafAddress address) {
-        TreeShape shape = findRootShape(index);
-        return shape == null || subjectIndex < 0 || subjectIndex >= asns.length
+        return subjectIndex < 0 || subjectIndex >= asns.length
                 ? address.clearSubject()
-                : address.setTree(asns[index], epochs[index], shape, getLeafCount(index), roots[index], 0)
-                        .setSubject(asns[subjectIndex], subjectIndex);
+                : locateLeaf(index, asns[subjectIndex], subjectIndex, address);
+    }
+
+    /** The same for a caller that has the ASN of the listed {@code subject}, which saves a cache miss. */
+    public LeafAddress locateLeaf(int index, int subject, int subjectIndex, LeafAddress address) {
+        return commitments.locateLeaf(index, subject, subjectIndex, shapes, address);
+    }
+
+    /** Returns whether {@code index} is in range, and {@link #getEpoch} is {@code epoch}. */
+    public boolean hasEpoch(int index, int epoch) {
+        return index < epochs.length && epochs[index] == epoch;
+    }
+
+    /** Returns whether {@code index} is in range, and has a current commitment with a leaf for {@code subjectIndex}. */
+    public boolean hasLeaf(int index, int subjectIndex) {
+        return index < asns.length && subjectIndex < commitments.getLeafCount(index);
+    }
+
+    /** Loads what {@link #locateLeaf} and {@link #getEpoch} read into the core's cache. The caller must keep the result. */
+    public int prefetchCommitment(int index) {
+        return commitments.prefetchRow(index) + epochs[index];
+    }
+
+    /** Like {@link #prefetchCommitment}, for {@link #findIndex}. */
+    public int prefetchIndex(int asn) {
+        return indexByAsn.prefetchSlot(asn);
     }
 
     /** Returns whether both directories have the same shapes. */
@@ -228,7 +251,7 @@ public final class Directory {
 
     /** Returns the current root, of either format, which is empty if there is none. */
     public byte[] getRoot(int index) {
-        return roots[index];
+        return networks[index].root();
     }
 
     /** Returns the public Ed25519 key, which is empty for a non-member. */

@@ -290,14 +290,8 @@ public final class DirectoryEditor {
         return networks;
     }
 
-    byte[][] buildRoots() {
-        if (changes.isEmpty()) {
-            return base.roots;
-        }
-        byte[][] roots = Arrays.copyOf(base.roots, getSize());
-        changes.int2ObjectEntrySet()
-                .forEach(change -> roots[change.getIntKey()] = change.getValue().root());
-        return roots;
+    CommitmentRows buildCommitments(NetworkRecord[] networks) {
+        return base.commitments.withRows(networks, changes.keySet().toIntArray());
     }
 
     int[] buildColumn(Function<Directory, int[]> getColumn, ToIntFunction<NetworkRecord> getValue) {

@@ -42,6 +42,11 @@ record NetworkRecord(
         return root.length > 0 ? lastEpoch : 0;
     }
 
+    /** Returns 0 also for a root of format 1, against which no answer is checked. */
+    int getUsableEpoch() {
+        return shapeNumber < 0 ? 0 : getEpoch();
+    }
+
     NetworkRecord withKeys(Admission keys) {
         return new NetworkRecord(
                 asn,

@@ -53,6 +53,10 @@ final class ShapeTable {
 
     @Nullable
     TreeShape findShape(int number) {
+        return shapes[0].getNumber() == number ? shapes[0] : findOlderShape(number);
+    }
+
+    private @Nullable TreeShape findOlderShape(int number) {
         for (TreeShape shape : shapes) {
             if (shape.getNumber() == number) {
                 return shape;

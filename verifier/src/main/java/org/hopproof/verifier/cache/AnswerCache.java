@@ -1,5 +1,7 @@
 package org.hopproof.verifier.cache;
 
+import org.hopproof.log.directory.Directory;
+import org.hopproof.core.verdict.Result;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.lang.invoke.MethodHandles;
@@ -17,8 +19,8 @@ import org.jspecify.annotations.Nullable;
  * the old one sees older facts. The table has what a verdict needs; what only a question needs is in LinkDetails.
  */
 /**
- * One network's verified answers, shared by its event loops. A {@link LinkBatch}, {@link #findWord} and {@link
- * #getOutcomeCount} are thread-safe. Every other method needs the {@link CacheLock}.
+ * One network's verified answers, shared by its event loops. The prefetches, {@link #readHops}, {@link #findWord}
+ * and {@link #getOutcomeCount} are thread-safe. Every other method needs the {@link CacheLock}.
  *
  * <p>An {@code end} is the position of one end's {@link LinkEnd} word, and {@code end ^ 1} is that of the other end. It
  * is valid until the lock is released or a link is added.
@@ -41,18 +43,21 @@ public final class AnswerCache {
     /** The end's token is a link token that a route carried, and not an answer token. */
     private static final int HAS_LINK_TOKEN = 4;
 
+    /** The end has a list of waiters. Most have none, so their outcome reads no details. */
+    private static final int HAS_WAITERS = 16;
+
     private static final VarHandle WORDS = MethodHandles.arrayElementVarHandle(long[].class);
 
     /** An entry is the key, the state, and the words of the ends. End 0 has the smaller ASN. */
     private static final int STRIDE = 4;
 
-    /** The flags of each end (4 and 4 bits), and the id of the details (24). */
+    /** The flags of each end (8 and 8 bits), and the id of the details (24). */
     private static final int STATE = 1;
 
     private static final int ENDS = 2;
     private static final int DETAILS_BITS = 24;
     private static final int DETAILS_MASK = (1 << DETAILS_BITS) - 1;
-    private static final long PENDING_MASK = ((LOOKING_UP | ASKING) * 0x11L) << DETAILS_BITS;
+    private static final long PENDING_MASK = ((LOOKING_UP | ASKING) * 0x101L) << DETAILS_BITS;
 
     /** For 655,360 links: several full routing tables. */
     private static final int MAX_CAPACITY = 1 << 20;
@@ -97,32 +102,54 @@ public final class AnswerCache {
         return entry < 0 ? 0 : (long) WORDS.getOpaque(entries, getEnd(entry, prover, subject));
     }
 
-    long[] getEntries() {
-        return table;
-    }
-
-    /** Loads the two cache lines in which a probe from {@code homeEntry} usually ends. The caller must keep the result. */
-    static int prefetchEntry(long[] entries, int homeEntry) {
-        return (int) (entries[homeEntry] + entries[(homeEntry + 2 * STRIDE - 1) & (entries.length - 1)]);
-    }
-
-    /** Writes the words of a link's ends to {@code words}, or zeros if it is absent. Returns the sender's end, or {@link #NO_END}. */
-    static int loadLink(long[] entries, int homeEntry, int sender, int receiver, long[] words, int offset) {
-        int entry = findEntry(entries, homeEntry, getKey(sender, receiver));
-        if (entry < 0) {
-            words[offset] = 0;
-            words[offset + 1] = 0;
-            return NO_END;
+    /** Loads the entries of the links of the path at {@code offset} into the core's cache. The caller must keep the result. */
+    public int prefetchLinks(int[] asns, int offset, int hopCount) {
+        long[] entries = table;
+        int mask = entries.length - 1;
+        int sum = 0;
+        for (int position = offset; position < offset + hopCount; position++) {
+            // A probe usually ends in one of two entries.
+            int homeEntry = getHomeEntry(entries, getKey(asns[position], asns[position + 1]));
+            sum += (int) (entries[homeEntry & mask] + entries[(homeEntry + 2 * STRIDE - 1) & mask]);
         }
-        int end = getEnd(entry, sender, receiver);
-        words[offset] = (long) WORDS.getOpaque(entries, end);
-        words[offset + 1] = (long) WORDS.getOpaque(entries, end ^ 1);
-        return end;
+        return sum;
     }
 
-    /** Like {@link #prefetchEntry}, for the details of {@code end}. */
-    int prefetchDetails(long[] entries, int end) {
-        return details.prefetchEnd(((int) entries[getStateIndex(end)] & DETAILS_MASK) + (end & 1));
+    /**
+     * Sets the ASNs, codes and epochs of the first {@code hopCount} hops of {@code result} to the path at {@code offset} and
+     * its answers. An answer counts only if {@code directory} shows its epoch as current.
+     */
+    public void readHops(int[] asns, int offset, int hopCount, Directory directory, Result result) {
+        long[] entries = table;
+        byte[] codes = result.hopCodes;
+        int[] epochs = result.epochs;
+        int[] resultAsns = result.asns;
+        int sender = asns[offset];
+        resultAsns[0] = sender;
+        for (int hop = 0; hop < hopCount; hop++) {
+            int receiver = asns[offset + hop + 1];
+            resultAsns[hop + 1] = receiver;
+            int entry = findEntry(entries, getKey(sender, receiver));
+            long senderWord = 0;
+            long receiverWord = 0;
+            if (entry >= 0) {
+                int end = getEnd(entry, sender, receiver);
+                senderWord = (long) WORDS.getOpaque(entries, end);
+                receiverWord = (long) WORDS.getOpaque(entries, end ^ 1);
+            }
+            epochs[2 * hop + 1] = LinkEnd.getEpoch(receiverWord);
+            epochs[2 * hop] = LinkEnd.getEpoch(senderWord);
+            codes[hop] = HopCodes.getCode(LinkEnd.getCurrentAnswerCode(senderWord, directory)
+                    | LinkEnd.getCurrentAnswerCode(receiverWord, directory) << 2);
+            sender = receiver;
+        }
+    }
+
+    /** Loads the entry of {@code formerEnd} into the core's cache. It needs no lock. The caller must keep the result. */
+    public int prefetchEnd(int formerEnd) {
+        long[] entries = table;
+        int entry = formerEnd & (entries.length - STRIDE);
+        return (int) (entries[entry] + entries[entry + STRIDE - 1]);
     }
 
     /** Returns a number that changes after an outcome has changed a word. It starts at 0. */
@@ -140,6 +167,62 @@ public final class AnswerCache {
         return entry < 0 ? NO_END : getEnd(entry, prover, subject);
     }
 
+    /** Like {@link #findEnd(int, int)}, without a probe if the end is still at {@code formerEnd}. */
+    public int findEnd(int prover, int subject, int formerEnd) {
+        long[] entries = table;
+        return formerEnd < entries.length && entries[formerEnd & -STRIDE] == getKey(prover, subject)
+                ? formerEnd
+                : findEnd(prover, subject);
+    }
+
+    /**
+     * Adds a link whose prover is {@link #LOOKING_UP} with {@code lookupHash}, and returns that end. The ends get the link
+     * tokens {@code token} and, if it is positive, {@code subjectToken}. Returns {@link #NO_END}, and changes nothing, if
+     * the link is present or the table must grow.
+     */
+    public int addLinkWithLookup(
+            int prover, int proverIndex, int subject, int subjectIndex, long token, long subjectToken, int lookupHash) {
+        long[] entries = table;
+        long key = getKey(prover, subject);
+        int entry = ~findEntry(entries, key);
+        if (entry < 0 || details.getLinkCount() >= getMaxLinkCount(entries)) {
+            return NO_END;
+        }
+        int end = getEnd(entry, prover, subject);
+        entries[entry + STATE] = details.addLink(end & 1, token, Math.max(0, subjectToken), lookupHash)
+                | shiftFlags(end, LOOKING_UP | HAS_LINK_TOKEN)
+                | shiftFlags(end ^ 1, subjectToken > 0 ? HAS_LINK_TOKEN : 0);
+        publishEntry(entries, key, end, proverIndex, subjectIndex);
+        return end;
+    }
+
+    /**
+     * Ends the lookup of {@link #addLinkWithLookup} with the answer in {@code word}. Returns false, and changes nothing, if
+     * the end is no longer at {@code formerEnd}, or anything else has happened at it.
+     */
+    public boolean completeNewLink(int prover, int subject, int formerEnd, long word) {
+        long[] entries = table;
+        int entry = formerEnd & -STRIDE;
+        if (entry >= entries.length || entries[entry] != getKey(prover, subject)) {
+            return false;
+        }
+        long state = entries[entry + STATE];
+        if ((state & shiftFlags(formerEnd, 0xFF)) != shiftFlags(formerEnd, LOOKING_UP | HAS_LINK_TOKEN)
+                || LinkEnd.getEpoch(entries[entry + ENDS] | entries[entry + ENDS + 1]) != 0) {
+            return false;
+        }
+        entries[entry + STATE] = state & ~shiftFlags(formerEnd, LOOKING_UP);
+        WORDS.setOpaque(entries, formerEnd, word);
+        countOutcome();
+        return true;
+    }
+
+    private static void publishEntry(long[] entries, long key, int end, int index, int otherIndex) {
+        entries[end] = LinkEnd.create(index, 0, Answer.NONE);
+        entries[end ^ 1] = LinkEnd.create(otherIndex, 0, Answer.NONE);
+        WORDS.setRelease(entries, end & -STRIDE, key);
+    }
+
     /** Adds a link that is absent, given the directory indices of its ends, and returns the end of {@code prover}. */
     public int addLink(int prover, int proverIndex, int subject, int subjectIndex) {
         if (details.getLinkCount() >= getMaxLinkCount()) {
@@ -149,10 +232,8 @@ public final class AnswerCache {
         long key = getKey(prover, subject);
         int entry = ~findEntry(entries, key);
         int end = getEnd(entry, prover, subject);
-        entries[entry + STATE] = details.addLink();
-        entries[end] = LinkEnd.create(proverIndex, 0, Answer.NONE);
-        entries[end ^ 1] = LinkEnd.create(subjectIndex, 0, Answer.NONE);
-        WORDS.setRelease(entries, entry, key);
+        entries[entry + STATE] = details.addLink(0, 0, 0, 0);
+        publishEntry(entries, key, end, proverIndex, subjectIndex);
         return end;
     }
 
@@ -204,10 +285,12 @@ public final class AnswerCache {
         setFlags(end, HAS_LINK_TOKEN, false);
     }
 
-    /** Keeps {@code token} for paths that carry none, unless {@code end} has a token or has refused one. */
+    /** Keeps a positive {@code token} for paths that carry none, unless {@code end} has a token or has refused one. */
     public void offerLinkToken(int end, long token) {
-        if (details.getToken(getDetailsId(end)) == 0 && getTokenHash(end) == 0) {
-            setLinkToken(end, token);
+        long[] entries = table;
+        long state = entries[getStateIndex(end)];
+        if (token > 0 && details.offerToken(getDetailsId(end, state), token)) {
+            entries[getStateIndex(end)] = state | shiftFlags(end, HAS_LINK_TOKEN);
         }
     }
 
@@ -223,7 +306,7 @@ public final class AnswerCache {
     }
 
     public void setTokenHash(int end, int hash) {
-        details.setHashes(getDetailsId(end), hash, getLookupHash(end));
+        details.setTokenHash(getDetailsId(end), hash);
     }
 
     /** Returns the hash of the token halves of the end's shared lookup. */
@@ -231,8 +314,10 @@ public final class AnswerCache {
         return details.getLookupHash(getDetailsId(end));
     }
 
-    public void setLookupHash(int end, int hash) {
-        details.setHashes(getDetailsId(end), getTokenHash(end), hash);
+    /** Makes {@code end} {@link #LOOKING_UP}, with the {@code hash} of the token halves. */
+    public void startLookup(int end, int hash) {
+        setFlags(end, LOOKING_UP, true);
+        details.setLookupHash(getDetailsId(end), hash);
     }
 
     public UnpairedClaims getClaims() {
@@ -242,12 +327,16 @@ public final class AnswerCache {
     /** Adds a positive {@code waiter} of up to 39 bits to an end that is {@link #LOOKING_UP} or {@link #ASKING}. */
     public void addWaiter(int end, long waiter) {
         details.addWaiter(getDetailsId(end), waiter);
+        setFlags(end, HAS_WAITERS, true);
     }
 
     /** Counts an outcome at {@code end}, and moves its waiters to {@code target}, newest first. */
     public void removeWaiters(int end, LongArrayList target) {
         countOutcome();
-        details.removeWaiters(getDetailsId(end), target);
+        if (hasFlag(end, HAS_WAITERS)) {
+            setFlags(end, HAS_WAITERS, false);
+            details.removeWaiters(getDetailsId(end), target);
+        }
     }
 
     /** Evicts every second link that has no question in flight. */
@@ -291,7 +380,11 @@ public final class AnswerCache {
     }
 
     private int getMaxLinkCount() {
-        return table.length / STRIDE / 8 * 5;
+        return getMaxLinkCount(table);
+    }
+
+    private static int getMaxLinkCount(long[] entries) {
+        return (entries.length >> 3) / STRIDE * 5;
     }
 
     private void growOrEvict() {
@@ -333,18 +426,14 @@ public final class AnswerCache {
         return targetEntry;
     }
 
-    static int getHomeEntry(long[] entries, long key) {
-        return (int) SecretHash.hashLong(key) & (entries.length - STRIDE);
-    }
-
-    private static int findEntry(long[] entries, long key) {
-        return findEntry(entries, getHomeEntry(entries, key), key);
+    private static int getHomeEntry(long[] entries, long key) {
+        return (int) SecretHash.addWord(0, key) & (entries.length - STRIDE);
     }
 
     /** Returns the entry of {@code key}, or the complement of the empty entry at which it belongs. */
-    private static int findEntry(long[] entries, int homeEntry, long key) {
+    private static int findEntry(long[] entries, long key) {
         int mask = entries.length - STRIDE;
-        for (int entry = homeEntry; ; entry = (entry + STRIDE) & mask) {
+        for (int entry = getHomeEntry(entries, key); ; entry = (entry + STRIDE) & mask) {
             long found = (long) WORDS.getAcquire(entries, entry);
             if (found == key) {
                 return entry;
@@ -364,10 +453,14 @@ public final class AnswerCache {
     }
 
     private static long shiftFlags(int end, int flags) {
-        return (long) flags << (DETAILS_BITS + 4 * (end & 1));
+        return (long) flags << (DETAILS_BITS + 8 * (end & 1));
     }
 
     private int getDetailsId(int end) {
-        return ((int) table[getStateIndex(end)] & DETAILS_MASK) + (end & 1);
+        return getDetailsId(end, table[getStateIndex(end)]);
+    }
+
+    private static int getDetailsId(int end, long state) {
+        return ((int) state & DETAILS_MASK) + (end & 1);
     }
 }

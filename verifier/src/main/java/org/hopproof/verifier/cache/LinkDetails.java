@@ -46,33 +46,30 @@ final class LinkDetails {
         outcomeCount.setRelease(outcomeCount.getPlain() + 1);
     }
 
-    /** Needs no lock, so {@code id} may be outdated. The caller must keep the result. */
-    int prefetchEnd(int id) {
-        long[][] current = pages;
-        long[] page = current[id >> PAGE_SHIFT & current.length - 1];
-        return page == null ? 0 : (int) (page[getOffset(id)] + page[getOffset(id) + STRIDE - 1]);
-    }
-
     int getLinkCount() {
-        return endCount / 2;
+        return endCount >> 1;
     }
 
-    /** Returns the id of the new link's first end. */
-    int addLink() {
-        int page = endCount >> PAGE_SHIFT;
-        if (page == pages.length) {
-            pages = Arrays.copyOf(pages, 2 * page);
+    /** Returns the id of the new link's first end. The end on {@code side} (0 or 1) gets {@code token} and {@code lookupHash}. */
+    int addLink(int side, long token, long otherToken, int lookupHash) {
+        int id = endCount;
+        if (getOffset(id) == 0) {
+            addPage();
         }
-        if (pages[page] == null) {
-            pages[page] = new long[STRIDE << PAGE_SHIFT];
+        long[] page = getPage(id);
+        page[getOffset(id + side) + TOKEN] = token;
+        page[getOffset(id + side) + HASHES] = (long) lookupHash << 32;
+        page[getOffset(id + 1 - side) + TOKEN] = otherToken;
+        endCount = id + 2;
+        return id;
+    }
+
+    private void addPage() {
+        int pageIndex = endCount >> PAGE_SHIFT;
+        if (pageIndex == pages.length) {
+            pages = Arrays.copyOf(pages, 2 * pageIndex);
         }
-        // The fields are zero already. But the first question reads them, and a load need not wait for a stored word's
-        // line.
-        for (int field = 0; field < 2 * STRIDE; field++) {
-            pages[page][getOffset(endCount) + field] = 0;
-        }
-        endCount += 2;
-        return endCount - 2;
+        pages[pageIndex] = new long[STRIDE << PAGE_SHIFT];
     }
 
     /** Keeps only the links whose first ends are {@code ids}, and numbers their ends from 0 in that order. */
@@ -82,7 +79,7 @@ final class LinkDetails {
         endCount = 0;
         for (int index = 0; index < ids.size(); index++) {
             int oldId = ids.getInt(index);
-            int id = addLink();
+            int id = addLink(0, 0, 0, 0);
             System.arraycopy(oldPages[oldId >> PAGE_SHIFT], getOffset(oldId), getPage(id), getOffset(id), 2 * STRIDE);
         }
     }
@@ -103,7 +100,24 @@ final class LinkDetails {
         return (int) (getPage(id)[getOffset(id) + HASHES] >> 32);
     }
 
-    void setHashes(int id, int tokenHash, int lookupHash) {
+    /** Stores {@code token}, and returns true, if the end has neither a token nor a token hash. */
+    boolean offerToken(int id, long token) {
+        boolean isAccepted = (getToken(id) | getTokenHash(id)) == 0;
+        if (isAccepted) {
+            setToken(id, token);
+        }
+        return isAccepted;
+    }
+
+    void setTokenHash(int id, int hash) {
+        setHashes(id, hash, getLookupHash(id));
+    }
+
+    void setLookupHash(int id, int hash) {
+        setHashes(id, getTokenHash(id), hash);
+    }
+
+    private void setHashes(int id, int tokenHash, int lookupHash) {
         getPage(id)[getOffset(id) + HASHES] = (long) lookupHash << 32 | Integer.toUnsignedLong(tokenHash);
     }
 

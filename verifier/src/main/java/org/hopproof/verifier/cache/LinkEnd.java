@@ -44,18 +44,10 @@ public final class LinkEnd {
     }
 
     /** Returns the ordinal of the answer, or that of {@link Answer#NONE} when it is not from the current epoch. */
-    private static int getCurrentAnswerCode(long word, Directory directory) {
+    static int getCurrentAnswerCode(long word, Directory directory) {
         int answer = (int) word & ANSWER_MASK;
-        // Without an answer it reads index 0, which costs neither a branch nor a cache miss.
-        int index = getIndex(word) & -answer >> 31;
         // Another event loop may have written the word from a larger directory.
-        int difference = index < directory.getSize() ? directory.getEpoch(index) ^ getEpoch(word) : 1;
-        return answer & ~((difference | -difference) >> 31);
-    }
-
-    /** Returns {@code word} without its answer if that is not from the current epoch. */
-    static long clearOutdatedAnswer(long word, Directory directory) {
-        return (word & ~ANSWER_MASK) | getCurrentAnswerCode(word, directory);
+        return answer != 0 && directory.hasEpoch(getIndex(word), getEpoch(word)) ? answer : 0;
     }
 
     /** Returns the ordinal of the answer, of whichever epoch. */

@@ -1,5 +1,7 @@
 package org.hopproof.verifier.evaluation;
 
+import org.hopproof.verifier.path.PathStore;
+import org.hopproof.core.path.NormalizedPath;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import org.hopproof.core.commitment.PeerClaimOpener;
@@ -18,7 +20,7 @@ import org.hopproof.verifier.fetch.TokenSearcher;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Decides how the selected evaluation gets one missing answer: from a lookup, from a live question, from one that is in
+ * Decides how the path that the {@link PathEvaluator} has just read gets one missing answer: from a lookup, from a live question, from one that is in
  * flight, or not at all. The caller holds the lock of its cache. Confined to one event loop.
  *
  * <p>A path with both halves of the token has a lookup first, whatever other paths have done at that end, so neither a
@@ -39,24 +41,113 @@ final class AnswerFetcher {
     /** A new epoch starts no wait this soon after the last, or a network that keeps committing would never be asked. */
     private static final int BUNDLE_WAIT_INTERVAL_MILLIS = 3_000;
 
+    private static final int NO_HOP = -1;
+
     /** After a fetch: the epoch in which the prover's own leaf answers not_provider for a subject without a leaf, or 0. */
     int exclusionEpoch;
 
     /** After a fetch: whether the evaluation waits for a lookup of its own token. */
     boolean isLookingUp;
 
+    /** After a fetch: the earlier {@link LinkEnd} word of its end. It and the other end's are 0 if one is not listed. */
+    long fetchedWord;
+
+    long otherWord;
+
     /** By directory index: the epoch of the last awaited bundle (upper half), and when it was first awaited. */
     private final Int2LongOpenHashMap awaitedBundles = new Int2LongOpenHashMap();
 
+    private final int loopIndex;
     private final LogReader log;
-    private final Evaluation evaluation;
+    private final PathEvaluator evaluator;
     private final QuestionDispatcher dispatcher;
     private final LongArrayList candidates = new LongArrayList();
+    private final NormalizedPath loopedPath = new NormalizedPath();
 
-    AnswerFetcher(LogReader log, Evaluation evaluation, QuestionDispatcher dispatcher) {
+    /** The tokens of the hop {@link #tokenHop}. */
+    private final long[] halves = new long[PathStore.HALVES_PER_HOP];
+
+    private int tokenHop;
+
+    AnswerFetcher(int loopIndex, LogReader log, PathEvaluator evaluator, QuestionDispatcher dispatcher) {
+        this.loopIndex = loopIndex;
         this.log = log;
-        this.evaluation = evaluation;
+        this.evaluator = evaluator;
         this.dispatcher = dispatcher;
+    }
+
+    /** Precedes the calls for another path. */
+    void beginPath() {
+        tokenHop = NO_HOP;
+    }
+
+    /**
+     * The usual case of {@link #fetchAnswer}, in one pass: looks up an end of a link that the cache lacks. Returns false, and
+     * changes nothing, if anything else is to be done. The evaluation may wait.
+     */
+    boolean lookUpNewLink(Evaluation evaluation, PathSource source, int endIndex) {
+        loadHalves(evaluation, source, endIndex >> 1);
+        int side = endIndex & 1;
+        long firstHalf = halves[2 * side];
+        long secondHalf = halves[2 * side + 1];
+        if (firstHalf <= 0 || secondHalf <= 0 || evaluation.getEndFlags(endIndex) != 0 || dispatcher.isFull()) {
+            return false;
+        }
+        Directory directory = log.getDirectory();
+        int prover = evaluator.getEndAsn(endIndex);
+        int subject = evaluator.getEndAsn(endIndex ^ 1);
+        int proverIndex = directory.findIndex(prover);
+        int subjectIndex = directory.findIndex(subject);
+        if ((proverIndex | subjectIndex) < 0 || !directory.hasLeaf(proverIndex, subjectIndex) || !isSubjectAllowed(endIndex)) {
+            return false;
+        }
+        Querier querier = source.querier;
+        int end = querier.getCache()
+                .addLinkWithLookup(
+                        prover, proverIndex, subject, subjectIndex, firstHalf, halves[2 - 2 * side], hashHalves(firstHalf, secondHalf));
+        if (end == AnswerCache.NO_END) {
+            return false;
+        }
+        long waiter = evaluation.getWaiter(loopIndex, endIndex);
+        dispatcher.addFirstLookup(querier, end, prover, proverIndex, subject, subjectIndex, firstHalf, secondHalf, waiter);
+        evaluation.recordWait(endIndex, 0);
+        return true;
+    }
+
+    /** See {@link PathStore#getTokenHalf}. */
+    long getTokenHalf(Evaluation evaluation, int endIndex, int half) {
+        if (endIndex >> 1 != tokenHop) {
+            loadHalves(evaluation, evaluation.getOwner(), endIndex >> 1);
+        }
+        return halves[2 * (endIndex & 1) + half];
+    }
+
+    private void loadHalves(Evaluation evaluation, PathSource source, int hop) {
+        tokenHop = hop;
+        source.store.loadTokenHalves(evaluation.pathId, hop, halves);
+    }
+
+    private static int hashHalves(long firstHalf, long secondHalf) {
+        return (int) SecretHash.addWord(firstHalf, secondHalf);
+    }
+
+    /** See {@link NormalizedPath#isSubjectAllowed}, which restricts only a network that the path repeats. */
+    private boolean isSubjectAllowed(int endIndex) {
+        int[] asns = evaluator.result.asns;
+        int ownPosition = (endIndex + 1) >> 1;
+        int network = asns[ownPosition];
+        for (int position = evaluator.hopCount; position >= 0; position--) {
+            if (asns[position] == network && position != ownPosition) {
+                loopedPath.copyAsns(asns, 0, evaluator.hopCount + 1);
+                return loopedPath.isSubjectAllowed(endIndex);
+            }
+        }
+        return true;
+    }
+
+    /** Returns the {@link LinkEnd} word of the end at {@code endIndex}, or 0 if its link is not cached. */
+    long findWord(Evaluation evaluation, int endIndex) {
+        return evaluation.getOwner().querier.getCache().findWord(evaluator.getEndAsn(endIndex), evaluator.getEndAsn(endIndex ^ 1));
     }
 
     /**
@@ -64,52 +155,51 @@ final class AnswerFetcher {
      * {@link Reason#NONE} when the evaluation waits, is blocked or has an {@link #exclusionEpoch}. Without {@code mayWait},
      * an answer that could be asked for is missing with {@link Reason#TIMEOUT}.
      *
-     * @param words gets the hop's {@link LinkEnd} words, if the link was not cached
      * @param needsClaim whether a cached answer is not enough, because its peer claim is needed
      */
-    Reason fetchAnswer(int endIndex, long[] words, boolean needsClaim) {
+    Reason fetchAnswer(Evaluation evaluation, int endIndex, boolean needsClaim) {
         exclusionEpoch = 0;
         isLookingUp = false;
         Querier querier = evaluation.getOwner().querier;
-        AnswerCache cache = querier.cache();
-        int prover = evaluation.path.getEndAsn(endIndex);
-        int end = findOrAddEnd(cache, prover, evaluation.path.getEndAsn(endIndex ^ 1));
-        if (end != AnswerCache.NO_END) {
-            words[endIndex] = cache.getWord(end);
-            words[endIndex ^ 1] = cache.getWord(end ^ 1);
-        }
+        AnswerCache cache = querier.getCache();
+        int prover = evaluator.getEndAsn(endIndex);
+        int subject = evaluator.getEndAsn(endIndex ^ 1);
+        int end = findOrAddEnd(cache, prover, subject);
+        fetchedWord = end == AnswerCache.NO_END ? 0 : cache.getWord(end);
+        otherWord = end == AnswerCache.NO_END ? 0 : cache.getWord(end ^ 1);
         if (!hasLeaf(cache, end)) {
-            return fetchOwnLeaf(querier, endIndex, findOrAddEnd(cache, prover, prover));
+            return fetchOwnLeaf(evaluation, querier, endIndex, findOrAddEnd(cache, prover, prover));
         }
-        if (!evaluation.path.isSubjectAllowed(endIndex)) {
+        if (!isSubjectAllowed(endIndex)) {
             return Reason.BUDGET_EXCEEDED;
         }
         if (evaluation.mayWait) {
             // An id from a real half and a forged one would let a relay search for the real half, so neither may be
             // ambiguous.
-            long firstHalf = rememberToken(cache, end, endIndex);
-            long secondHalf = evaluation.getTokenHalf(endIndex, 1);
-            rememberToken(cache, end ^ 1, endIndex ^ 1);
+            long firstHalf = getTokenHalf(evaluation, endIndex, 0);
+            long secondHalf = getTokenHalf(evaluation, endIndex, 1);
+            cache.offerLinkToken(end, firstHalf);
+            cache.offerLinkToken(end ^ 1, getTokenHalf(evaluation, endIndex ^ 1, 0));
             if (firstHalf > 0
                     && secondHalf > 0
                     && !needsClaim
-                    && awaitLookup(querier, endIndex, end, firstHalf, secondHalf)) {
+                    && awaitLookup(evaluation, querier, endIndex, end, firstHalf, secondHalf)) {
                 return Reason.NONE;
             }
         }
-        return fetchLiveAnswer(querier, endIndex, end, needsClaim);
+        return fetchLiveAnswer(evaluation, querier, endIndex, end, needsClaim);
     }
 
     /**
      * Looks up the sealed answer of an end that has answered not_provider live, since only the sealed one has the peer
      * key. Returns whether the evaluation now waits or is blocked.
      */
-    boolean awaitPeerKey(int endIndex) {
+    boolean awaitPeerKey(Evaluation evaluation, int endIndex) {
         Querier querier = evaluation.getOwner().querier;
-        AnswerCache cache = querier.cache();
-        int end = cache.findEnd(evaluation.path.getEndAsn(endIndex), evaluation.path.getEndAsn(endIndex ^ 1));
-        long firstHalf = evaluation.getTokenHalf(endIndex, 0);
-        long secondHalf = evaluation.getTokenHalf(endIndex, 1);
+        AnswerCache cache = querier.getCache();
+        int end = cache.findEnd(evaluator.getEndAsn(endIndex), evaluator.getEndAsn(endIndex ^ 1));
+        long firstHalf = getTokenHalf(evaluation, endIndex, 0);
+        long secondHalf = getTokenHalf(evaluation, endIndex, 1);
         boolean mayGetPeerKey = end != AnswerCache.NO_END
                 && firstHalf > 0
                 && secondHalf > 0
@@ -117,21 +207,21 @@ final class AnswerFetcher {
                 && LinkEnd.getCurrentAnswer(cache.getWord(end), log.getDirectory()) == Answer.NOT_PROVIDER;
         // A result without the lookup is not final.
         evaluation.isRetryable |= mayGetPeerKey && !evaluation.mayWait;
-        return mayGetPeerKey && evaluation.mayWait && awaitLookup(querier, endIndex, end, firstHalf, secondHalf);
+        return mayGetPeerKey && evaluation.mayWait && awaitLookup(evaluation, querier, endIndex, end, firstHalf, secondHalf);
     }
 
     /** Returns whether a live question to either end of {@code hop} is in flight, for any path. */
-    boolean isAsking(int hop) {
-        AnswerCache cache = evaluation.getOwner().querier.cache();
-        int end = cache.findEnd(evaluation.path.asns[hop], evaluation.path.asns[hop + 1]);
+    boolean isAsking(Evaluation evaluation, int hop) {
+        AnswerCache cache = evaluation.getOwner().querier.getCache();
+        int end = cache.findEnd(evaluator.getEndAsn(2 * hop), evaluator.getEndAsn(2 * hop + 1));
         return end != AnswerCache.NO_END
                 && (cache.hasFlag(end, AnswerCache.ASKING) || cache.hasFlag(end ^ 1, AnswerCache.ASKING));
     }
 
     /** Returns whether the paired claims of {@code hop} are old enough to be asked for again. */
-    boolean isRenewalDue(int hop) {
-        AnswerCache cache = evaluation.getOwner().querier.cache();
-        int end = cache.findEnd(evaluation.path.asns[hop], evaluation.path.asns[hop + 1]);
+    boolean isRenewalDue(Evaluation evaluation, int hop) {
+        AnswerCache cache = evaluation.getOwner().querier.getCache();
+        int end = cache.findEnd(evaluator.getEndAsn(2 * hop), evaluator.getEndAsn(2 * hop + 1));
         return end != AnswerCache.NO_END && ClaimRenewal.isDue(cache, end, log);
     }
 
@@ -139,20 +229,20 @@ final class AnswerFetcher {
      * Returns whether the path has link tokens for {@code hop} that may open its withheld claims.
      * It may make the evaluation wait for a search of them.
      */
-    boolean hasNewLinkTokens(int hop) {
+    boolean hasNewLinkTokens(Evaluation evaluation, int hop) {
         Querier querier = evaluation.getOwner().querier;
-        AnswerCache cache = querier.cache();
-        int senderEnd = cache.findEnd(evaluation.path.asns[hop], evaluation.path.asns[hop + 1]);
+        AnswerCache cache = querier.getCache();
+        int senderEnd = cache.findEnd(evaluator.getEndAsn(2 * hop), evaluator.getEndAsn(2 * hop + 1));
         for (int side = 0; side < 2 && senderEnd != AnswerCache.NO_END; side++) {
             int end = senderEnd ^ side;
-            int tokenHash = loadCandidates(cache, 2 * hop + side, end);
+            int tokenHash = loadCandidates(evaluation, cache, 2 * hop + side, end);
             // Refused tokens are searched again, because the prover may only have blocked this querier for a while.
             boolean mayBeValid = evaluation.mayWait || tokenHash != cache.getTokenHash(end);
-            if (evaluation.getTokenHalf(2 * hop + side, 0) != 0 && mayBeValid) {
+            if (getTokenHalf(evaluation, 2 * hop + side, 0) != 0 && mayBeValid) {
                 if (!evaluation.mayWait || !needsSearch(cache, end)) {
                     return true;
                 }
-                TokenSearcher.Search search = awaitSearch(querier, 2 * hop + side, end);
+                TokenSearcher.Search search = awaitSearch(evaluation, querier, 2 * hop + side, end);
                 if (search != null && (search.acceptedTokens.length > 0 || search.failure != Reason.NONE)) {
                     return true;
                 }
@@ -174,84 +264,68 @@ final class AnswerFetcher {
 
     /** Returns whether {@code end} has a commitment with a leaf for the other end. */
     private boolean hasLeaf(AnswerCache cache, int end) {
-        if (end == AnswerCache.NO_END) {
-            return false;
-        }
-        Directory directory = log.getDirectory();
-        int index = LinkEnd.getIndex(cache.getWord(end));
-        return index < directory.getSize()
-                && directory.getEpoch(index) != 0
-                && LinkEnd.getIndex(cache.getWord(end ^ 1)) < directory.getLeafCount(index);
+        return end != AnswerCache.NO_END
+                && log.getDirectory()
+                        .hasLeaf(LinkEnd.getIndex(cache.getWord(end)), LinkEnd.getIndex(cache.getWord(end ^ 1)));
     }
 
-    private Reason fetchOwnLeaf(Querier querier, int endIndex, int end) {
-        if (!hasLeaf(querier.cache(), end)) {
+    private Reason fetchOwnLeaf(Evaluation evaluation, Querier querier, int endIndex, int end) {
+        if (!hasLeaf(querier.getCache(), end)) {
             return Reason.NO_COMMITMENT;
         }
-        long word = querier.cache().getWord(end);
+        long word = querier.getCache().getWord(end);
         Answer answer = LinkEnd.getCurrentAnswer(word, log.getDirectory());
         if (answer == Answer.PROVIDER) {
             exclusionEpoch = LinkEnd.getEpoch(word);
             return Reason.NONE;
         }
-        return answer == Answer.NONE ? fetchLiveAnswer(querier, endIndex, end, false) : Reason.NO_COMMITMENT;
-    }
-
-    /** Returns the first half of the token at {@code endIndex}, and keeps it for paths that carry none. */
-    private long rememberToken(AnswerCache cache, int end, int endIndex) {
-        long token = evaluation.getTokenHalf(endIndex, 0);
-        if (token > 0) {
-            cache.offerLinkToken(end, token);
-        }
-        return token;
+        return answer == Answer.NONE ? fetchLiveAnswer(evaluation, querier, endIndex, end, false) : Reason.NO_COMMITMENT;
     }
 
     /** Returns false if the path's lookup has missed. */
-    private boolean awaitLookup(Querier querier, int endIndex, int end, long firstHalf, long secondHalf) {
-        AnswerCache cache = querier.cache();
-        int hash = (int) SecretHash.addWord(SecretHash.addWord(0, firstHalf), secondHalf);
+    private boolean awaitLookup(Evaluation evaluation, Querier querier, int endIndex, int end, long firstHalf, long secondHalf) {
+        AnswerCache cache = querier.getCache();
+        int hash = hashHalves(firstHalf, secondHalf);
         int flags = evaluation.getEndFlags(endIndex);
         boolean hasSharedLookup = cache.hasFlag(end, AnswerCache.LOOKING_UP);
-        if (!hasSharedLookup || cache.getLookupHash(end) != hash) {
-            if ((flags & Evaluation.END_MISSED) != 0) {
-                return false;
-            }
-            if (dispatcher.isFull()) {
-                evaluation.isBlocked = true;
-                return true;
-            }
-            if (!hasSharedLookup) {
-                dispatcher.addLookup(querier, end, firstHalf, secondHalf, QuestionDispatcher.SHARED);
-                cache.setFlags(end, AnswerCache.LOOKING_UP, true);
-                cache.setLookupHash(end, hash);
-            } else if ((flags & Evaluation.END_WAITING) == 0) {
-                dispatcher.addLookup(querier, end, firstHalf, secondHalf, evaluation.getWaiter(endIndex));
-                evaluation.recordWait(endIndex);
-                isLookingUp = true;
-                return true;
-            }
+        if (hasSharedLookup && cache.getLookupHash(end) == hash) {
+            isLookingUp = true;
+            awaitOutcome(evaluation, cache, endIndex, end);
+            return true;
+        }
+        if ((flags & Evaluation.END_MISSED) != 0) {
+            return false;
+        }
+        if (dispatcher.isFull()) {
+            evaluation.isBlocked = true;
+            return true;
+        }
+        boolean hasWaiter = (flags & Evaluation.END_WAITING) != 0;
+        if (!hasSharedLookup || !hasWaiter) {
+            long waiter = hasWaiter ? QuestionDispatcher.NO_WAITER : evaluation.getWaiter(loopIndex, endIndex);
+            dispatcher.addLookup(querier, end, firstHalf, secondHalf, hash, waiter);
         }
         isLookingUp = true;
-        awaitOutcome(cache, endIndex, end);
+        evaluation.recordWait(endIndex, flags);
         return true;
     }
 
-    private Reason fetchLiveAnswer(Querier querier, int endIndex, int end, boolean needsClaim) {
-        AnswerCache cache = querier.cache();
+    private Reason fetchLiveAnswer(Evaluation evaluation, Querier querier, int endIndex, int end, boolean needsClaim) {
+        AnswerCache cache = querier.getCache();
         int flags = evaluation.getEndFlags(endIndex);
         if ((flags & Evaluation.END_WAITING) != 0
                 || cache.hasFlag(end, AnswerCache.ASKING_WITH_TOKEN)
                 || ((flags & Evaluation.END_MISSED) == 0 && cache.hasFlag(end, AnswerCache.LOOKING_UP))) {
-            return evaluation.mayWait ? awaitOutcome(cache, endIndex, end) : reportFailure(Reason.TIMEOUT);
+            return evaluation.mayWait ? awaitOutcome(evaluation, cache, endIndex, end) : reportFailure(evaluation, Reason.TIMEOUT);
         }
-        int tokenHash = loadCandidates(cache, endIndex, end);
+        int tokenHash = loadCandidates(evaluation, cache, endIndex, end);
         boolean hasNewTokens = tokenHash != 0 && tokenHash != cache.getTokenHash(end);
         boolean isAsking = cache.hasFlag(end, AnswerCache.ASKING_WITHOUT_TOKEN);
         if (isAsking && !(hasNewTokens && evaluation.mayWait)) {
-            return evaluation.mayWait ? awaitOutcome(cache, endIndex, end) : reportFailure(Reason.TIMEOUT);
+            return evaluation.mayWait ? awaitOutcome(evaluation, cache, endIndex, end) : reportFailure(evaluation, Reason.TIMEOUT);
         }
         if ((flags & Evaluation.END_AWAITED) != 0 && evaluation.isBackground() && mayAwaitBundle(cache.getWord(end))) {
-            return reportFailure(Reason.TIMEOUT);
+            return reportFailure(evaluation, Reason.TIMEOUT);
         }
         if (needsClaim && hasUsableClaim(cache, end, hasNewTokens)) {
             return Reason.NONE;
@@ -260,25 +334,25 @@ final class AnswerFetcher {
         boolean mayAsk =
                 failure == Reason.NONE || (hasNewTokens && LinkEnd.hasFailedForLackOfToken(cache.getWord(end)));
         if (mayAsk && evaluation.mayWait && needsSearch(cache, end)) {
-            TokenSearcher.Search search = awaitSearch(querier, endIndex, end);
+            TokenSearcher.Search search = awaitSearch(evaluation, querier, endIndex, end);
             if (search == null || search.failure != Reason.NONE) {
-                return search == null ? Reason.NONE : reportFailure(search.failure);
+                return search == null ? Reason.NONE : reportFailure(evaluation, search.failure);
             }
             candidates.clear();
             candidates.addElements(0, search.acceptedTokens);
             mayAsk = failure == Reason.NONE || !candidates.isEmpty();
         }
         if (isAsking && (!mayAsk || candidates.isEmpty())) {
-            return awaitOutcome(cache, endIndex, end);
+            return awaitOutcome(evaluation, cache, endIndex, end);
         }
         if (!mayAsk) {
             evaluation.lacksLinkToken |= failure == Reason.BUDGET_EXCEEDED && (tokenHash == 0 || hasNewTokens);
-            return reportFailure(failure);
+            return reportFailure(evaluation, failure);
         }
-        return evaluation.mayWait ? sendQuestion(querier, endIndex, end, tokenHash) : reportFailure(Reason.TIMEOUT);
+        return evaluation.mayWait ? sendQuestion(evaluation, querier, endIndex, end, tokenHash) : reportFailure(evaluation, Reason.TIMEOUT);
     }
 
-    private Reason sendQuestion(Querier querier, int endIndex, int end, int tokenHash) {
+    private Reason sendQuestion(Evaluation evaluation, Querier querier, int endIndex, int end, int tokenHash) {
         Reason failure = dispatcher.isFull()
                 ? Reason.OVERLOADED
                 : dispatcher.sendQuestion(querier, end, candidates.elements(), candidates.size(), tokenHash);
@@ -286,46 +360,48 @@ final class AnswerFetcher {
             evaluation.isBlocked = true;
             return Reason.NONE;
         }
-        return failure == Reason.NONE ? awaitOutcome(querier.cache(), endIndex, end) : reportFailure(failure);
+        return failure == Reason.NONE ? awaitOutcome(evaluation, querier.getCache(), endIndex, end) : reportFailure(evaluation, failure);
     }
 
-    private Reason awaitOutcome(AnswerCache cache, int endIndex, int end) {
-        if ((evaluation.getEndFlags(endIndex) & Evaluation.END_WAITING) == 0) {
-            cache.addWaiter(end, evaluation.getWaiter(endIndex));
+    private Reason awaitOutcome(Evaluation evaluation, AnswerCache cache, int endIndex, int end) {
+        int flags = evaluation.getEndFlags(endIndex);
+        if ((flags & Evaluation.END_WAITING) == 0) {
+            cache.addWaiter(end, evaluation.getWaiter(loopIndex, endIndex));
         }
-        evaluation.recordWait(endIndex);
+        evaluation.recordWait(endIndex, flags);
         return Reason.NONE;
     }
 
     /** Returns the finished search of the candidates, or null if the evaluation now waits or is blocked. */
-    private TokenSearcher.@Nullable Search awaitSearch(Querier querier, int endIndex, int end) {
+    private TokenSearcher.@Nullable Search awaitSearch(Evaluation evaluation, Querier querier, int endIndex, int end) {
         TokenSearcher.Search search = dispatcher.searcher.continueSearch(querier, end, candidates);
         if (search.isFinished()) {
             // Keeps the paths that lack a token retried, also with no other traffic, until the search has expired.
-            querier.cache().countOutcome();
+            querier.getCache().countOutcome();
             return search;
         }
         if (!search.isInFlight()) {
             evaluation.isBlocked = true;
             return null;
         }
-        if ((evaluation.getEndFlags(endIndex) & Evaluation.END_WAITING) == 0) {
-            search.addWaiter(evaluation.getWaiter(endIndex));
+        int flags = evaluation.getEndFlags(endIndex);
+        if ((flags & Evaluation.END_WAITING) == 0) {
+            search.addWaiter(evaluation.getWaiter(loopIndex, endIndex));
         }
-        evaluation.recordWait(endIndex);
+        evaluation.recordWait(endIndex, flags);
         return null;
     }
 
-    private Reason reportFailure(Reason reason) {
+    private Reason reportFailure(Evaluation evaluation, Reason reason) {
         evaluation.isRetryable = true;
         return reason;
     }
 
     /** Fills {@link #candidates}, and returns their hash, which is 0 only for none. */
-    private int loadCandidates(AnswerCache cache, int endIndex, int end) {
+    private int loadCandidates(Evaluation evaluation, AnswerCache cache, int endIndex, int end) {
         candidates.clear();
         if (cache.getAsn(end) != cache.getAsn(end ^ 1)) {
-            evaluation.getOwner().store.listCandidates(evaluation.getPathId(), endIndex, candidates);
+            evaluation.getOwner().store.listCandidates(evaluation.pathId, endIndex, candidates);
         }
         if (candidates.isEmpty() && cache.getLinkToken(end) != 0) {
             candidates.add(cache.getLinkToken(end));

@@ -1,15 +1,16 @@
 package org.hopproof.verifier.evaluation;
 
 import org.hopproof.core.path.NormalizedPath;
+import org.hopproof.verifier.fetch.Slot;
 import org.hopproof.verifier.fetch.SlotTable;
 import org.hopproof.verifier.fetch.Waiters;
-import org.hopproof.verifier.path.PathStore;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The selected one of an event loop's paths on their way to a result. An evaluation keeps no answers: each step reads
- * the cache anew. It keeps its slot and its path until it has had its result and waits for no outcome. Confined to that loop.
+ * A path on its way to a result. While it waits, the path's record has the answers that it has read. It keeps its slot and
+ * its path until it has had its result and waits for no outcome. Confined to one event loop.
  */
-public final class Evaluation extends SlotTable<PathSource> {
+public final class Evaluation extends Slot<PathSource> {
     /** A router waits for the result. */
     public static final int FOREGROUND = 0;
 
@@ -55,7 +56,10 @@ public final class Evaluation extends SlotTable<PathSource> {
     /** A lookup has missed since its last step. */
     static final int MISSED = 1 << 13;
 
-    /** The flag of an end that is in a list of waiters. */
+    /** The path's record cites its last read and each answer since, all from the view of {@link #viewVersion}. */
+    static final int CITED = 1 << 14;
+
+    /** The flag of an end whose waiter is in a lookup or in a list. */
     static final int END_WAITING = 1;
 
     /** The flag of an end for which a lookup has missed. */
@@ -67,31 +71,12 @@ public final class Evaluation extends SlotTable<PathSource> {
     /** The flag of an end of the first round. */
     private static final int END_INITIAL = 8;
 
-    /** The ends with {@link #END_WAITING}. */
-    static final int WAIT_COUNT = 0;
-
-    static final int STEP_COUNT = 1;
-    static final int CLAIM_ROUND_COUNT = 2;
-
-    /** The longest round trip among the questions of the first round. */
-    static final int ROUND_TRIP_MILLIS = 3;
-
-    /** The time from the arrival to the first round. */
-    static final int SEND_DELAY_MILLIS = 4;
-
-    /** The memory that it is charged since it first waited, or 0. */
-    static final int CHARGED_BYTES = 5;
-
-    static final int PATH_ID = 6;
-    private static final int FLAGS = 7;
-    private static final int ARRIVAL_MILLIS = 8;
-
     private static final int END_INDEX_BITS = 9;
     private static final int SLOT_BITS = 22;
-    private static final int NO_HOP = -1;
+    private static final int END_FLAG_BITS = 4;
+    private static final int INLINE_END_COUNT = Long.SIZE / END_FLAG_BITS;
 
-    /** Valid during a step, like the following fields. */
-    public final NormalizedPath path = new NormalizedPath();
+    // What the last step has found.
 
     /** Whether a missing answer might be given to a later attempt. */
     public boolean isRetryable;
@@ -108,58 +93,88 @@ public final class Evaluation extends SlotTable<PathSource> {
     /** Whether a question was left out for the transport's back pressure. */
     boolean isBlocked;
 
-    /** The ends for which this step waits. */
+    /** The ends for which the step waits. */
     int awaitedCount;
 
-    private final int loopIndex;
+    // These two have a meaning with CITED.
+    int viewVersion;
+    byte relationOrdinal;
 
-    /** The tokens of the hop {@link #tokenHop}. */
-    private final long[] tokenHalves = new long[PathStore.HALVES_PER_HOP];
+    /** The ends with {@link #END_WAITING}. */
+    int waitCount;
 
-    private int tokenHop;
+    int stepCount;
+    int claimRoundCount;
 
-    Evaluation(int loopIndex) {
-        super(4);
-        this.loopIndex = loopIndex;
+    /** The longest round trip among the questions of the first round. */
+    int roundTripMillis;
+
+    /** The time from the arrival to the first round. */
+    int sendDelayMillis;
+
+    /** The memory that it is charged since it first waited, or 0. */
+    int chargedBytes;
+
+    int pathId;
+    long arrivalMillis;
+    private int flags;
+
+    /** The flags of the first ends, which are those of nearly all questions. */
+    private long inlineEndFlags;
+
+    private byte @Nullable [] furtherEndFlags;
+
+    Evaluation(SlotTable<?, PathSource> table, int index) {
+        super(table, index);
     }
 
     static int getLoopIndex(long waiter) {
         return (int) (waiter >>> (SLOT_BITS + END_INDEX_BITS));
     }
 
-    /** Selects the evaluation of {@code pathId} and starts it anew. It goes on waiting for the outcomes of the last one. */
-    void start(PathSource source, int pathId, long arrivalMillis, int mode) {
-        int flags = mode == FOREGROUND ? 0 : mode | BACKGROUND | ADMITTED;
-        int slot = source.store.getEvaluationSlot(pathId);
-        if (slot == 0) {
-            allocateSlot(source);
-            source.store.setEvaluationSlot(pathId, getSlot());
-            setInt(PATH_ID, pathId);
-            setInt(WAIT_COUNT, 0);
-            setInt(CHARGED_BYTES, 0);
-            // A waiter has no room for a higher slot.
-            flags |= getSlot() >> SLOT_BITS == 0 ? 0 : CACHE_ONLY;
-        } else {
-            selectSlot(slot);
-            flags |= getInt(FLAGS) & READY;
-        }
-        source.store.retainEndFlags(pathId, END_WAITING);
-        setInt(FLAGS, flags);
-        setInt(STEP_COUNT, 0);
-        setInt(CLAIM_ROUND_COUNT, 0);
-        setLong(ARRIVAL_MILLIS, arrivalMillis);
+    static int getSlot(long waiter) {
+        return (int) (waiter >>> END_INDEX_BITS) & (1 << SLOT_BITS) - 1;
     }
 
-    void close() {
-        PathSource source = getOwner();
-        source.store.setEvaluationSlot(getPathId(), 0);
-        setInt(FLAGS, 0);
-        freeSlot();
-        source.releasePath(getPathId());
+    static int getEndIndex(long waiter) {
+        return (int) waiter & (1 << END_INDEX_BITS) - 1;
+    }
+
+    long getWaiter(int loopIndex, int endIndex) {
+        return ((long) loopIndex << SLOT_BITS | index) << END_INDEX_BITS | endIndex;
+    }
+
+    /** Starts the evaluation, also anew. It then goes on waiting for the outcomes of the last one. */
+    void start(long newArrivalMillis, int mode) {
+        // A waiter has no room for a higher slot.
+        flags = (flags & READY)
+                | (mode == FOREGROUND ? 0 : mode | BACKGROUND | ADMITTED)
+                | (index >> SLOT_BITS == 0 ? 0 : CACHE_ONLY);
+        inlineEndFlags &= 0x1111_1111_1111_1111L * END_WAITING;
+        for (int endIndex = 0; furtherEndFlags != null && endIndex < furtherEndFlags.length; endIndex++) {
+            furtherEndFlags[endIndex] &= END_WAITING;
+        }
+        stepCount = 0;
+        claimRoundCount = 0;
+        arrivalMillis = newArrivalMillis;
+    }
+
+    /** Precedes the release of the slot. The evaluation waits for nothing, and has no charge. */
+    void clear() {
+        flags = 0;
+        if (furtherEndFlags != null) {
+            furtherEndFlags = null;
+        }
+    }
+
+    void clearFindings() {
+        isRetryable = false;
+        lacksLinkToken = false;
+        awaitsPeerClaims = false;
     }
 
     public int getPathId() {
-        return getInt(PATH_ID);
+        return pathId;
     }
 
     public boolean isBackground() {
@@ -171,82 +186,62 @@ public final class Evaluation extends SlotTable<PathSource> {
         return hasFlag(CACHE_ONLY | COMPLETE);
     }
 
-    boolean hasFlag(int flags) {
-        return (getInt(FLAGS) & flags) != 0;
+    /** During the delivery of a result, returns whether the path's record has its citations already. */
+    public boolean hasStoredCitations() {
+        return hasFlag(CITED);
     }
 
-    void setFlags(int flags, boolean isSet) {
-        setInt(FLAGS, isSet ? getInt(FLAGS) | flags : getInt(FLAGS) & ~flags);
+    boolean hasFlag(int mask) {
+        return (flags & mask) != 0;
     }
 
-    /** Adds {@code difference} to {@code field}, and returns the sum. */
-    int addInt(int field, int difference) {
-        setInt(field, getInt(field) + difference);
-        return getInt(field);
-    }
-
-    long getArrivalMillis() {
-        return getLong(ARRIVAL_MILLIS);
+    void setFlags(int mask, boolean isSet) {
+        flags = isSet ? flags | mask : flags & ~mask;
     }
 
     long getDeadlineMillis() {
-        return getArrivalMillis() + Pipeline.TIME_LIMIT_MILLIS;
-    }
-
-    void loadPath() {
-        getOwner().store.loadPath(getPathId(), path);
-        tokenHop = NO_HOP;
-    }
-
-    /** See {@link PathStore#getTokenHalf}. It follows {@link #loadPath}. */
-    long getTokenHalf(int endIndex, int half) {
-        if (endIndex >> 1 != tokenHop) {
-            tokenHop = endIndex >> 1;
-            getOwner().store.loadTokenHalves(getPathId(), tokenHop, tokenHalves);
-        }
-        return tokenHalves[2 * (endIndex & 1) + half];
+        return arrivalMillis + Pipeline.TIME_LIMIT_MILLIS;
     }
 
     int getEndFlags(int endIndex) {
-        return getOwner().store.getEndFlags(getPathId(), endIndex);
+        if (endIndex < INLINE_END_COUNT) {
+            return (int) (inlineEndFlags >>> (END_FLAG_BITS * endIndex)) & 15;
+        }
+        return furtherEndFlags == null ? 0 : furtherEndFlags[endIndex];
     }
 
-    long getWaiter(int endIndex) {
-        return ((long) loopIndex << SLOT_BITS | getSlot()) << END_INDEX_BITS | endIndex;
+    private void toggleEndFlags(int endIndex, int mask) {
+        if (endIndex < INLINE_END_COUNT) {
+            inlineEndFlags ^= (long) mask << (END_FLAG_BITS * endIndex);
+            return;
+        }
+        if (furtherEndFlags == null) {
+            furtherEndFlags = new byte[2 * NormalizedPath.MAX_LENGTH];
+        }
+        furtherEndFlags[endIndex] ^= (byte) mask;
     }
 
-    /** Makes this step wait for the end at {@code endIndex}, whose waiter is in a list. */
-    void recordWait(int endIndex) {
-        int flags = getEndFlags(endIndex);
+    /** Makes this step wait for the end at {@code endIndex}, which has {@code endFlags} and a waiter. */
+    void recordWait(int endIndex, int endFlags) {
         awaitedCount++;
-        addInt(WAIT_COUNT, ~flags & END_WAITING);
-        getOwner().store.setEndFlags(getPathId(), endIndex, flags | END_WAITING | (hasFlag(SENT) ? 0 : END_INITIAL));
+        waitCount += ~endFlags & END_WAITING;
+        toggleEndFlags(endIndex, ~endFlags & (END_WAITING | (hasFlag(SENT) ? 0 : END_INITIAL)));
     }
 
-    void selectWaiter(long waiter) {
-        selectSlot((int) (waiter >>> END_INDEX_BITS) & (1 << SLOT_BITS) - 1);
-    }
-
-    /** See {@link PathStore#prefetchPath}. */
-    int prefetchPath() {
-        return getOwner().store.prefetchPath(getPathId());
-    }
-
-    /** Selects the evaluation of {@code waiter}, and ends its wait with one of the outcomes of {@link Waiters}. */
-    void recordOutcome(long waiter, int outcome) {
-        selectWaiter(waiter);
-        int endIndex = (int) waiter & (1 << END_INDEX_BITS) - 1;
-        int missFlags =
-                outcome == Waiters.AWAITED ? END_MISSED | END_AWAITED : outcome == Waiters.MISSED ? END_MISSED : 0;
-        getOwner().store.setEndFlags(getPathId(), endIndex, (getEndFlags(endIndex) & ~END_WAITING) | missFlags);
-        addInt(WAIT_COUNT, -1);
-        if (missFlags != 0) {
-            setFlags(MISSED, true);
+    /** Ends the wait for the end at {@code endIndex} with one of the outcomes of {@link Waiters}. */
+    void recordOutcome(int endIndex, int outcome) {
+        waitCount--;
+        toggleEndFlags(endIndex, END_WAITING);
+        if (outcome == Waiters.MISSED || outcome == Waiters.AWAITED) {
+            toggleEndFlags(
+                    endIndex, ~getEndFlags(endIndex) & (END_MISSED | (outcome == Waiters.AWAITED ? END_AWAITED : 0)));
+            flags |= MISSED;
         }
     }
 
     boolean awaitsFirstRound() {
-        for (int endIndex = 2 * getOwner().store.getLength(getPathId()) - 3; endIndex >= 0; endIndex--) {
+        int endCount = furtherEndFlags == null ? INLINE_END_COUNT : furtherEndFlags.length;
+        for (int endIndex = 0; endIndex < endCount; endIndex++) {
             if ((~getEndFlags(endIndex) & (END_WAITING | END_INITIAL)) == 0) {
                 return true;
             }

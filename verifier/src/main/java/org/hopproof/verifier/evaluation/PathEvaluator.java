@@ -1,9 +1,7 @@
 package org.hopproof.verifier.evaluation;
 
-import org.hopproof.verifier.path.HopCodes;
 import java.util.function.IntPredicate;
 import java.util.function.Supplier;
-import org.hopproof.core.path.NormalizedPath;
 import org.hopproof.core.path.Role;
 import org.hopproof.core.policy.AspaRecords;
 import org.hopproof.core.policy.Policy;
@@ -15,13 +13,13 @@ import org.hopproof.core.verdict.Result;
 import org.hopproof.core.verdict.Verdict;
 import org.hopproof.core.verdict.VerdictRules;
 import org.hopproof.log.directory.Directory;
-import org.hopproof.verifier.cache.LinkBatch;
-import org.hopproof.verifier.cache.LinkEnd;
+import org.hopproof.verifier.cache.HopCodes;
 import org.hopproof.verifier.fetch.EvidenceCollector;
 import org.hopproof.verifier.fetch.LogReader;
+import org.hopproof.verifier.path.PathStore;
 
 /**
- * Reads the answers of {@link Evaluation#path} from the cache into a result, and decides it. Confined to one event loop.
+ * Reads the answers of a path from the cache into a result, and decides it. Confined to one event loop.
  *
  * <p>The proven up-ramp from the origin and the proven down-ramp to the neighbor leave a gap, and only answers about
  * hops in the gap can change the verdict or prove a leak. All answers are read against one directory and only for its
@@ -30,11 +28,12 @@ import org.hopproof.verifier.fetch.LogReader;
 final class PathEvaluator {
     private static final int PROVIDER = Answer.PROVIDER.ordinal();
     private static final Relation[] RELATIONS = Relation.values();
+    private static final Role[] ROLES = Role.values();
 
     final Result result = new Result();
 
-    /** The {@link LinkEnd} words of each hop's sender and receiver. */
-    final long[] words = new long[2 * NormalizedPath.MAX_LENGTH];
+    /** Without the hop to the verifier. */
+    int hopCount;
 
     int gapStart;
     int gapEnd;
@@ -42,60 +41,101 @@ final class PathEvaluator {
     /** Whether only the downstream procedure applies. */
     boolean isDownstream;
 
+    /** Whether the verifier lacks a usable log or its own commitment, and so has read no answer. */
+    boolean isUnproven;
+
+    /** Set by the {@link QuestionPlanner}, which visits each hop of the gap. */
+    boolean hasMutualTransitInGap;
+
     private final LogReader log;
-    private final Evaluation evaluation;
     private final Supplier<AspaRecords> aspaSupplier;
+    private int roleOrdinal;
     private int relationOrdinal;
 
-    PathEvaluator(LogReader log, Evaluation evaluation, Supplier<AspaRecords> aspaSupplier) {
+    PathEvaluator(LogReader log, Supplier<AspaRecords> aspaSupplier) {
         this.log = log;
-        this.evaluation = evaluation;
         this.aspaSupplier = aspaSupplier;
     }
 
+    /** Like {@link #readPath}, for the path of {@code evaluation}. */
+    boolean readEvaluation(Evaluation evaluation, PathSource source) {
+        PathStore store = source.store;
+        int pathId = evaluation.pathId;
+        boolean isFinal = readPath(
+                source, store.getPage(pathId), PathStore.getAsnsOffset(pathId), store.getLength(pathId), store.getRole(pathId));
+        evaluation.clearFindings();
+        evaluation.isRetryable = isUnproven;
+        return isFinal;
+    }
+
     /**
-     * Returns true when {@link #result} is final, and false when answers in the gap may change it. {@code links} has the
-     * path's words at {@code index}.
+     * Reads the path of {@code length} ASNs at {@code offset}. Returns true when {@link #result} is final, and false when
+     * answers in the gap may change it.
      */
-    boolean readPath(PathSource source, LinkBatch links, int index) {
-        NormalizedPath path = evaluation.path;
-        int hopCount = path.getHopCount();
-        evaluation.isRetryable = false;
-        evaluation.lacksLinkToken = false;
-        evaluation.awaitsPeerClaims = false;
-        if (!log.isUsable()) {
-            return setUnproven(source, Reason.STALE_LOG);
-        }
-        Directory directory = log.getDirectory();
+    boolean readPath(PathSource source, int[] asns, int offset, int length, Role role) {
+        hopCount = length - 1;
+        roleOrdinal = role.ordinal();
+        result.reset(role == Role.OBSERVER ? hopCount : length);
         OwnPolicy.Snapshot own = source.readView(log);
-        Relation relation = Relation.NONE;
-        if (path.getRole() == Role.OBSERVER) {
-            result.reset(hopCount);
-        } else {
-            if (own == null) {
-                return setUnproven(source, Reason.NO_COMMITMENT);
-            }
-            result.reset(hopCount + 1);
-            relation = readOwnHop(source, own, directory);
+        isUnproven = !log.isUsable() || (own == null && role != Role.OBSERVER);
+        if (isUnproven) {
+            setUnproven(source, asns, offset, log.isUsable() ? Reason.NO_COMMITMENT : Reason.STALE_LOG);
+            return true;
         }
+        source.querier.getCache().readHops(asns, offset, hopCount, log.getDirectory(), result);
+        Relation relation = own == null || role == Role.OBSERVER ? Relation.NONE : readOwnHop(source, own, role);
         relationOrdinal = relation.ordinal();
-        isDownstream = !VerdictRules.selectsUpstream(path.getRole(), relation);
-        readHops(path.asns, hopCount, links.getWords(), links.getOffset(index));
+        isDownstream = !VerdictRules.selectsUpstream(role, relation);
+        findGap();
         boolean isFinal = gapStart == gapEnd
                 || (isDownstream && gapEnd - gapStart == 1 && result.getHopType(gapStart) == HopType.PEER);
         if (isFinal) {
-            decidePath(source, Reason.NONE);
+            VerdictRules.decidePath(result, hopCount, relation, role, Reason.NONE);
+            attachProofs(source);
         }
         return isFinal;
     }
 
-    /** Decides the path that was read last. {@code missingCause} is why answers in its gap are missing, if any are. */
-    void decidePath(PathSource source, Reason missingCause) {
-        NormalizedPath path = evaluation.path;
-        if (missingCause != Reason.NONE) {
-            citeAspaRecords(path);
+    /** Returns the network at the end with {@code endIndex}. Its subject is the one at {@code endIndex ^ 1}. */
+    int getEndAsn(int endIndex) {
+        return result.asns[(endIndex + 1) >> 1];
+    }
+
+    /**
+     * Keeps the hops of the path that was read last in its record, while it waits. Returns false if {@link #decideCitedPath}
+     * could not use them.
+     */
+    boolean storeCitations(Evaluation evaluation, PathSource source) {
+        evaluation.viewVersion = source.getViewVersion();
+        evaluation.relationOrdinal = (byte) relationOrdinal;
+        // The type of a mutual-transit hop in the gap depends on the answers to come.
+        return !hasMutualTransitInGap
+                && source.querier.getEvidence() == null
+                && source.store.storeCitations(evaluation.pathId, result);
+    }
+
+    /** Returns whether the citations of a {@link Evaluation#CITED} path prove it Valid. {@link #result} is then final. */
+    boolean decideCitedPath(Evaluation evaluation, PathSource source) {
+        OwnPolicy.Snapshot own = source.readView(log);
+        if (source.getViewVersion() != evaluation.viewVersion) {
+            return false;
         }
-        VerdictRules.decidePath(result, path.getHopCount(), RELATIONS[relationOrdinal], path.getRole(), missingCause);
+        int pathId = evaluation.pathId;
+        PathStore store = source.store;
+        Role role = store.getRole(pathId);
+        int pathHopCount = store.getLength(pathId) - 1;
+        store.loadCitations(pathId, source.querier.getAsn(), own == null ? 0 : own.getEpoch(), result);
+        VerdictRules.decidePath(result, pathHopCount, RELATIONS[evaluation.relationOrdinal], role, Reason.NONE);
+        evaluation.clearFindings();
+        return result.verdict == Verdict.VALID;
+    }
+
+    /** Decides the path that was read last. {@code missingCause} is why answers in its gap are missing, if any are. */
+    void decidePath(Evaluation evaluation, PathSource source, Reason missingCause) {
+        if (missingCause != Reason.NONE) {
+            citeAspaRecords();
+        }
+        VerdictRules.decidePath(result, hopCount, RELATIONS[relationOrdinal], ROLES[roleOrdinal], missingCause);
         if (result.verdict.isDecided()) {
             // A missing answer may still show another leaker.
             evaluation.isRetryable &= result.leakProven;
@@ -105,7 +145,11 @@ final class PathEvaluator {
         }
         result.lacksLinkToken = evaluation.lacksLinkToken
                 && (result.reason == Reason.PEERING_UNCONFIRMED || result.reason == Reason.BUDGET_EXCEEDED);
-        EvidenceCollector evidence = source.querier.evidence();
+        attachProofs(source);
+    }
+
+    private void attachProofs(PathSource source) {
+        EvidenceCollector evidence = source.querier.getEvidence();
         if (evidence != null) {
             result.evidence = evidence.getProofs(result);
         }
@@ -114,69 +158,48 @@ final class PathEvaluator {
     /** Cites the own leaf of the end at {@code endIndex}, which answers not_provider for a subject without a leaf. */
     void citeExclusion(int endIndex, int epoch) {
         int hop = endIndex >> 1;
-        int answers = (result.hopCodes[hop] & 15) | Answer.NOT_PROVIDER.ordinal() << (2 * (endIndex & 1));
-        result.hopCodes[hop] = HopCodes.getCode(answers);
+        result.hopCodes[hop] = HopCodes.getCode(result.hopCodes[hop] | Answer.NOT_PROVIDER.ordinal() << (2 * (endIndex & 1)));
         result.epochs[endIndex] = epoch;
     }
 
     /** Tells the source which of the refused ends keep the path that was decided last from being a proven leak. */
     void reportBlockedEnds(PathSource source, IntPredicate isRefused) {
-        NormalizedPath path = evaluation.path;
         for (int endIndex : VerdictRules.findBlockedEnds(
-                result, path.getHopCount(), RELATIONS[relationOrdinal], path.getRole(), isRefused)) {
-            source.reportBlockedHop(path.getEndAsn(endIndex), path.getEndAsn(endIndex ^ 1));
+                result, hopCount, RELATIONS[relationOrdinal], ROLES[roleOrdinal], isRefused)) {
+            source.reportBlockedHop(getEndAsn(endIndex), getEndAsn(endIndex ^ 1));
         }
     }
 
-    private void readHops(int[] asns, int hopCount, long[] batchWords, int offset) {
+    private void findGap() {
         byte[] codes = result.hopCodes;
-        int[] epochs = result.epochs;
-        int[] resultAsns = result.asns;
-        resultAsns[0] = asns[0];
-        // The ramps are found without a branch, since the position of a path's apex cannot be predicted.
         int start = 0;
-        int end = 0;
-        int upRampBit = 1;
-        int mutualTransitBit = 0;
-        for (int hop = 0; hop < hopCount; hop++) {
-            long sender = batchWords[offset + 2 * hop];
-            long receiver = batchWords[offset + 2 * hop + 1];
-            words[2 * hop] = sender;
-            words[2 * hop + 1] = receiver;
-            int senderAnswer = LinkEnd.getAnswerCode(sender);
-            int receiverAnswer = LinkEnd.getAnswerCode(receiver);
-            codes[hop] = HopCodes.getCode(receiverAnswer << 2 | senderAnswer);
-            epochs[2 * hop] = LinkEnd.getEpoch(sender);
-            epochs[2 * hop + 1] = LinkEnd.getEpoch(receiver);
-            resultAsns[hop + 1] = asns[hop + 1];
-            int upBit = (1 << PROVIDER) >> senderAnswer & 1;
-            int downBit = (1 << PROVIDER) >> receiverAnswer & 1;
-            upRampBit &= upBit;
-            start += upRampBit;
-            end += (hop + 1 - end) & (downBit - 1);
-            mutualTransitBit |= upBit & downBit;
+        while (start < hopCount && HopCodes.getAnswer(codes[start], 0) == PROVIDER) {
+            start++;
         }
-        end = isDownstream ? Math.max(start, end) : hopCount;
-        // A mutual-transit hop reads as up, except on the down-ramp.
-        for (int hop = end; mutualTransitBit != 0 && hop < hopCount; hop++) {
-            result.setHopType(hop, HopType.DOWN);
+        int end = hopCount;
+        while (isDownstream && end > start && HopCodes.getAnswer(codes[end - 1], 1) == PROVIDER) {
+            end--;
+            // A mutual-transit hop reads as up, except on the down-ramp.
+            if (HopCodes.getAnswer(codes[end], 0) == PROVIDER) {
+                result.setHopType(end, HopType.DOWN);
+            }
         }
         gapStart = start;
         gapEnd = end;
     }
 
     /** Fills the last hop of the result, and returns what the neighbor is to the verifier. */
-    private Relation readOwnHop(PathSource source, OwnPolicy.Snapshot own, Directory directory) {
-        int neighbor = evaluation.path.getNeighbor();
+    private Relation readOwnHop(PathSource source, OwnPolicy.Snapshot own, Role role) {
+        Directory directory = log.getDirectory();
+        int hop = hopCount;
+        int neighbor = result.asns[hop];
         int code = own.getNeighborCode(neighbor, directory);
         Policy proposed = source.getProposedPolicy();
         Relation relation = proposed != null ? proposed.getRelation(neighbor) : OwnPolicy.Snapshot.getRelation(code);
-        int hop = result.hopCount - 1;
-        result.asns[hop + 1] = source.querier.asn();
+        result.asns[hop + 1] = source.querier.getAsn();
         boolean hasLeaf = OwnPolicy.Snapshot.hasLeaf(code);
         // The own leaf says not_provider for a neighbor without a leaf, and cannot hold a peer claim.
-        if (!hasLeaf
-                && (!own.excludesOutsideProviders() || relation == Relation.PROVIDER || relation == Relation.PEER)) {
+        if (!hasLeaf && (!own.excludesOutsideProviders() || relation == Relation.PROVIDER || relation == Relation.PEER)) {
             result.setHop(hop, HopType.UNPROVEN, Answer.NONE, 0, Answer.NONE, 0);
             return relation;
         }
@@ -185,22 +208,21 @@ final class PathEvaluator {
         } else if (relation == Relation.PEER) {
             result.setHop(hop, HopType.PEER, Answer.NONE, 0, Answer.PEER, own.getEpoch());
         } else {
-            boolean isCustomer = relation == Relation.CUSTOMER || evaluation.path.getRole() == Role.CUSTOMER;
-            HopType type = isCustomer ? HopType.UP : HopType.UNLISTED;
+            HopType type = relation == Relation.CUSTOMER || role == Role.CUSTOMER ? HopType.UP : HopType.UNLISTED;
             result.setHop(hop, type, Answer.NONE, 0, Answer.NOT_PROVIDER, own.getEpoch());
         }
-        EvidenceCollector evidence = source.querier.evidence();
+        EvidenceCollector evidence = source.querier.getEvidence();
         if (evidence != null) {
-            evidence.addProof(own.createProof(hasLeaf ? neighbor : source.querier.asn(), directory));
+            evidence.addProof(own.createProof(hasLeaf ? neighbor : source.querier.getAsn(), directory));
         }
         return relation;
     }
 
-    private void citeAspaRecords(NormalizedPath path) {
+    private void citeAspaRecords() {
         AspaRecords records = aspaSupplier.get();
         for (int hop = gapStart; hop < gapEnd && records.getSize() > 0; hop++) {
-            int sender = path.asns[hop];
-            int receiver = path.asns[hop + 1];
+            int sender = result.asns[hop];
+            int receiver = result.asns[hop + 1];
             result.setAspaAnswers(
                     hop, findAspaAnswer(records, sender, receiver), findAspaAnswer(records, receiver, sender));
         }
@@ -212,18 +234,14 @@ final class PathEvaluator {
         return index >= 0 && log.getDirectory().getEpoch(index) != 0 ? Answer.NONE : records.getAnswer(asn, subject);
     }
 
-    private boolean setUnproven(PathSource source, Reason reason) {
-        NormalizedPath path = evaluation.path;
-        result.reset(path.getRole() == Role.OBSERVER ? path.getHopCount() : path.length);
-        result.asns[result.hopCount] = source.querier.asn();
-        System.arraycopy(path.asns, 0, result.asns, 0, path.length);
+    private void setUnproven(PathSource source, int[] asns, int offset, Reason reason) {
+        result.asns[result.hopCount] = source.querier.getAsn();
+        System.arraycopy(asns, offset, result.asns, 0, hopCount + 1);
         for (int hop = 0; hop < result.hopCount; hop++) {
             result.setHop(hop, HopType.UNPROVEN, Answer.NONE, 0, Answer.NONE, 0);
         }
         result.verdict = Verdict.UNKNOWN;
         result.rampCheck = Verdict.UNKNOWN;
         result.reason = reason;
-        evaluation.isRetryable = true;
-        return true;
     }
 }

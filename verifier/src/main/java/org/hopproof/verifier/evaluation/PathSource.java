@@ -1,5 +1,6 @@
 package org.hopproof.verifier.evaluation;
 
+import org.hopproof.verifier.fetch.SlotOwner;
 import org.hopproof.core.policy.Policy;
 import org.hopproof.core.verdict.Result;
 import org.hopproof.verifier.fetch.LogReader;
@@ -8,7 +9,7 @@ import org.hopproof.verifier.path.PathStore;
 import org.jspecify.annotations.Nullable;
 
 /** Stores paths, has them evaluated on behalf of one network, and receives their results. Confined to one event loop. */
-public abstract class PathSource {
+public abstract class PathSource extends SlotOwner {
     /** Identifies a session's queue for the window of questions. The sources of one session share it. */
     public static final class Backlog {}
 

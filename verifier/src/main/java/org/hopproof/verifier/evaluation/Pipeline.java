@@ -1,5 +1,10 @@
 package org.hopproof.verifier.evaluation;
 
+import org.hopproof.core.verdict.Answer;
+import org.hopproof.log.directory.Directory;
+import org.hopproof.verifier.path.PathStore;
+import org.hopproof.verifier.cache.AnswerCache;
+import org.hopproof.verifier.fetch.SlotTable;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.function.Supplier;
 import org.hopproof.core.path.NormalizedPath;
@@ -7,7 +12,6 @@ import org.hopproof.core.policy.AspaRecords;
 import org.hopproof.core.verdict.Reason;
 import org.hopproof.core.verdict.Result;
 import org.hopproof.verifier.cache.CacheLock;
-import org.hopproof.verifier.cache.LinkBatch;
 import org.hopproof.verifier.fetch.AnswerSources;
 import org.hopproof.verifier.fetch.FetchCounters;
 import org.hopproof.verifier.fetch.LogReader;
@@ -25,7 +29,15 @@ import org.slf4j.LoggerFactory;
  *   request   derives the ids of the lookups and sends them
  *
  * OutcomeBatch opens and checks the answers, and wakes the waiters. A waiter of another event loop is sent to that loop.
+ *
+ * A waiting path keeps its citations in its record, and each answer that proves a hop is added to them. If that has happened for all
+ * its questions, under one view, the last answer decides it with no further step. That is the case for nine of ten paths.
+ *
  * Results are delivered under no lock.
+ *
+ * A load that misses the core's caches takes about 200 ns, and a core overlaps about 16 that are independent. So a stage
+ * begins with one short loop over its batch for each level of dependent loads. Java has no prefetch instruction: a prefetch
+ * is a load whose value is added to a field. See journal/verifier-tables.md.
  */
 /** Takes the paths of one event loop to their results. Confined to that loop. */
 public final class Pipeline implements Waiters {
@@ -36,7 +48,7 @@ public final class Pipeline implements Waiters {
     public static final int MAX_LOOP_COUNT = 256;
 
     /** The state of this many paths stays in a core's first cache from one stage to the next. */
-    static final int BATCH_SIZE = LinkBatch.CAPACITY;
+    public static final int BATCH_SIZE = 64;
 
     /**
      * A watched path that has had its result has another after each outcome, and goes on asking until this age. That is less
@@ -45,7 +57,9 @@ public final class Pipeline implements Waiters {
      */
     private static final int LATE_LIMIT_MILLIS = 5 * TIME_LIMIT_MILLIS;
 
-    private static final int OUTCOME_BITS = 2;
+    private static final int OUTCOME_BITS = 3;
+    private static final int EPOCH_BITS = 21;
+    private static final int WAITER_SHIFT = OUTCOME_BITS + EPOCH_BITS;
     private static final Logger LOG = LoggerFactory.getLogger(Pipeline.class);
 
     /** Takes a message for {@link #receiveMessages} to the event loop with {@code loopIndex}. */
@@ -57,15 +71,16 @@ public final class Pipeline implements Waiters {
     private final int loopIndex;
     private final LogReader log;
     private final Forwarder forwarder;
-    private final Evaluation evaluation;
+    private final SlotTable<Evaluation, PathSource> evaluations = new SlotTable<>(Evaluation::new);
+    private final NormalizedPath scratchPath = new NormalizedPath();
     private final QuestionDispatcher dispatcher;
     private final StepScheduler scheduler;
     private final PathEvaluator evaluator;
     private final QuestionPlanner planner;
     private final int[] batch = new int[BATCH_SIZE];
-    private final LinkBatch links = new LinkBatch();
+    private final int[] origins = new int[BATCH_SIZE];
 
-    /** Each is a waiter and its outcome. */
+    /** Each is a waiter, the epoch of its answer or 0, and the outcome. */
     private final LongArrayList messages = new LongArrayList();
 
     private boolean isRunning;
@@ -84,13 +99,12 @@ public final class Pipeline implements Waiters {
         this.loopIndex = loopIndex;
         this.log = log;
         this.forwarder = forwarder;
-        evaluation = new Evaluation(loopIndex);
         dispatcher = new QuestionDispatcher(log, sources, this);
         scheduler =
-                new StepScheduler(sources.eventLoop(), log, evaluation, dispatcher, this::runStages, maxWaitingBytes);
-        evaluator = new PathEvaluator(log, evaluation, aspaSupplier);
+                new StepScheduler(sources.eventLoop(), log, evaluations, dispatcher, this::runStages, maxWaitingBytes);
+        evaluator = new PathEvaluator(log, aspaSupplier);
         planner =
-                new QuestionPlanner(evaluation, evaluator, new AnswerFetcher(log, evaluation, dispatcher), dispatcher);
+                new QuestionPlanner(evaluator, new AnswerFetcher(loopIndex, log, evaluator, dispatcher), dispatcher);
     }
 
     public FetchCounters getCounters() {
@@ -101,16 +115,15 @@ public final class Pipeline implements Waiters {
         return scheduler;
     }
 
-    /** Returns the path that a caller may fill and use until the stages run again. */
+    /** Returns the path that a caller may fill and use until it calls a listener. */
     public NormalizedPath getScratchPath() {
-        return evaluation.path;
+        return scratchPath;
     }
 
     /** Returns the reused result of the scratch path if the cache decides it, and otherwise null. */
     public @Nullable Result readScratchPath(PathSource source) {
-        NormalizedPath path = evaluation.path;
-        links.loadSinglePath(source.querier.cache(), path.asns, path.getHopCount(), log.getDirectory());
-        return evaluator.readPath(source, links, 0) ? evaluator.result : null;
+        NormalizedPath path = scratchPath;
+        return evaluator.readPath(source, path.asns, 0, path.length, path.getRole()) ? evaluator.result : null;
     }
 
     /**
@@ -120,23 +133,38 @@ public final class Pipeline implements Waiters {
      * @param mode one of the public flags of {@link Evaluation}
      */
     public void submitPath(PathSource source, int pathId, long arrivalMillis, int mode) {
-        evaluation.start(source, pathId, arrivalMillis, mode);
-        scheduler.markReady();
+        int slot = source.store.getEvaluationSlot(pathId);
+        Evaluation evaluation = slot == 0 ? evaluations.allocateSlot(source) : evaluations.getSlot(slot);
+        source.store.setEvaluationSlot(pathId, evaluation.index);
+        evaluation.pathId = pathId;
+        evaluation.start(arrivalMillis, mode);
+        scheduler.markReady(evaluation);
     }
 
     /** Reports that the path of the evaluation in {@code slot} now has {@code pathId}. Not during {@link #runStages}. */
     public void movePath(int slot, int pathId) {
-        evaluation.selectSlot(slot);
-        evaluation.setInt(Evaluation.PATH_ID, pathId);
+        evaluations.getSlot(slot).pathId = pathId;
+    }
+
+    /** Makes the evaluations and questions of a long-lived {@code source} cheaper, until {@link #releaseSource}. */
+    public void retainSource(PathSource source) {
+        evaluations.retainOwner(source);
+        dispatcher.retainQuerier(source.querier);
+    }
+
+    public void releaseSource(PathSource source) {
+        evaluations.releaseOwner(source);
+        dispatcher.releaseQuerier(source.querier);
     }
 
     @Override
-    public void wakeWaiter(long waiter, int outcome) {
-        long message = waiter << OUTCOME_BITS | outcome;
-        if (Evaluation.getLoopIndex(waiter) == loopIndex) {
-            messages.add(message);
-        } else {
+    public void wakeWaiter(long waiter, int outcome, int epoch) {
+        long message = waiter << WAITER_SHIFT | outcome;
+        if (Evaluation.getLoopIndex(waiter) != loopIndex) {
+            // That loop may have another directory, so it gets no epoch.
             forwarder.forwardMessage(Evaluation.getLoopIndex(waiter), message);
+        } else {
+            messages.add(epoch >>> EPOCH_BITS == 0 ? message | (long) epoch << OUTCOME_BITS : message);
         }
     }
 
@@ -155,7 +183,7 @@ public final class Pipeline implements Waiters {
         try {
             wakePaths();
             for (int count = scheduler.pollBatch(batch); count > 0; count = scheduler.pollBatch(batch)) {
-                loadLinks(count);
+                prefetchLinks(count);
                 stepPaths(count);
                 dispatcher.sendLookups();
                 wakePaths();
@@ -166,127 +194,172 @@ public final class Pipeline implements Waiters {
     }
 
     private void wakePaths() {
-        for (int start = 0; start < messages.size(); start += BATCH_SIZE) {
-            int end = Math.min(start + BATCH_SIZE, messages.size());
-            int sum = 0;
-            for (int index = start; index < end; index++) {
-                evaluation.selectWaiter(messages.getLong(index) >>> OUTCOME_BITS);
-                sum += evaluation.prefetchSlot();
+        try {
+            for (int start = 0; start < messages.size(); start += BATCH_SIZE) {
+                int end = Math.min(start + BATCH_SIZE, messages.size());
+                prefetchWaiters(start, end);
+                for (int index = start; index < end; index++) {
+                    wakePath(messages.getLong(index));
+                }
             }
-            for (int index = start; index < end; index++) {
-                evaluation.selectWaiter(messages.getLong(index) >>> OUTCOME_BITS);
-                sum += evaluation.prefetchPath();
-            }
-            prefetchSum += sum;
-            for (int index = start; index < end; index++) {
-                int outcome = (int) messages.getLong(index) & (1 << OUTCOME_BITS) - 1;
-                evaluation.recordOutcome(messages.getLong(index) >>> OUTCOME_BITS, outcome);
-                scheduler.handleOutcome(outcome != PROVIDER);
-            }
+        } finally {
+            messages.clear();
         }
-        messages.clear();
     }
 
-    private void loadLinks(int count) {
+    private void prefetchWaiters(int start, int end) {
         int sum = 0;
-        for (int index = 0; index < count; index++) {
-            evaluation.selectSlot(batch[index]);
-            PathSource source = evaluation.getOwner();
-            source.store.addLinks(evaluation.getPathId(), source.querier.cache(), links);
+        for (int index = start; index < end; index++) {
+            Evaluation evaluation = evaluations.getSlot(Evaluation.getSlot(messages.getLong(index) >>> WAITER_SHIFT));
+            sum += evaluation.getOwner().store.prefetchPath(evaluation.pathId);
+            batch[index - start] = evaluation.index;
         }
-        for (int index = 0; index < count; index++) {
-            evaluation.selectSlot(batch[index]);
-            sum += evaluation.getOwner().prefetchResultTarget(evaluation.getPathId());
+        for (int index = 0; index < end - start; index++) {
+            Evaluation evaluation = evaluations.getSlot(batch[index]);
+            sum += evaluation.getOwner().prefetchResultTarget(evaluation.pathId);
         }
         prefetchSum += sum;
-        links.loadWords(log.getDirectory());
-        links.prefetchProvers(log.getDirectory());
+    }
+
+    private void wakePath(long message) {
+        int outcome = (int) message & (1 << OUTCOME_BITS) - 1;
+        int epoch = (int) (message >>> OUTCOME_BITS) & (1 << EPOCH_BITS) - 1;
+        int endIndex = Evaluation.getEndIndex(message >>> WAITER_SHIFT);
+        Evaluation evaluation = evaluations.getSlot(Evaluation.getSlot(message >>> WAITER_SHIFT));
+        PathSource source = evaluation.getOwner();
+        evaluation.recordOutcome(endIndex, outcome);
+        Answer answer = outcome == PROVIDER ? Answer.PROVIDER : outcome == PEER ? Answer.PEER : Answer.NONE;
+        boolean isCited = evaluation.hasFlag(Evaluation.CITED)
+                && answer != Answer.NONE
+                && epoch != 0
+                && source.store.citeAnswer(evaluation.pathId, endIndex, answer.ordinal(), epoch);
+        evaluation.setFlags(Evaluation.CITED, isCited);
+        if (isCited
+                && evaluation.waitCount == 0
+                && !evaluation.hasFlag(Evaluation.READY)
+                && decideCitedPath(evaluation, source)) {
+            deliverResult(evaluation, source);
+        } else {
+            scheduler.handleOutcome(evaluation, outcome != PROVIDER);
+        }
+    }
+
+    private boolean decideCitedPath(Evaluation evaluation, PathSource source) {
+        try {
+            return evaluator.decideCitedPath(evaluation, source);
+        } catch (RuntimeException | OutOfMemoryError e) {
+            return decideFailure(evaluation, e);
+        }
+    }
+
+    /** Also prefetches the commitment of each origin, which is the prover of most first questions and in no cache. */
+    private void prefetchLinks(int count) {
+        Directory directory = log.getDirectory();
+        int sum = 0;
+        for (int index = 0; index < count; index++) {
+            Evaluation evaluation = evaluations.getSlot(batch[index]);
+            PathSource source = evaluation.getOwner();
+            int pathId = evaluation.pathId;
+            int[] page = source.store.getPage(pathId);
+            int offset = PathStore.getAsnsOffset(pathId);
+            origins[index] = page[offset];
+            sum += directory.prefetchIndex(page[offset])
+                    + source.querier.getCache().prefetchLinks(page, offset, source.store.getLength(pathId) - 1)
+                    + (evaluation.isBackground() ? source.prefetchResultTarget(pathId) : 0);
+        }
+        for (int index = 0; index < count; index++) {
+            origins[index] = directory.findIndex(origins[index]);
+        }
+        for (int index = 0; index < count; index++) {
+            sum += origins[index] < 0 ? 0 : directory.prefetchCommitment(origins[index]);
+        }
+        prefetchSum += sum;
     }
 
     private void stepPaths(int count) {
         try (CacheLock lock = new CacheLock()) {
             for (int index = 0; index < count; index++) {
-                evaluation.selectSlot(batch[index]);
-                if (stepPath(index, lock)) {
+                Evaluation evaluation = evaluations.getSlot(batch[index]);
+                PathSource source = evaluation.getOwner();
+                if (stepPath(evaluation, source, lock)) {
                     lock.close();
-                    deliverResult();
+                    deliverResult(evaluation, source);
                 }
             }
-        } finally {
-            links.clear();
-        }
-    }
-
-    /** Returns true when the evaluator has the result of the path at {@code index} of the batch, and false when it waits. */
-    private boolean stepPath(int index, CacheLock lock) {
-        try {
-            PathSource source = evaluation.getOwner();
-            evaluation.loadPath();
-            if (evaluator.readPath(source, links, index)) {
-                return true;
-            }
-            if (scheduler.refuseEvaluation()) {
-                decideRefusal();
-                return true;
-            }
-            if (scheduler.deferEvaluation()) {
-                return false;
-            }
-            source.querier.cache().recordUse(log.getNowMillis());
-            lock.lockCache(source.querier.cache());
-            // Another event loop may have written an answer since the first read, and no outcome would wake its waiter.
-            return (links.reloadIfOutdated(index, source.querier.cache(), log.getDirectory())
-                            && evaluator.readPath(source, links, index))
-                    || planPath(source, lock);
-        } catch (RuntimeException | OutOfMemoryError e) {
-            return decideFailure(e);
         }
     }
 
     /** Returns true when the evaluator has the path's result, and false when the path waits. */
-    private boolean planPath(PathSource source, CacheLock lock) {
+    private boolean stepPath(Evaluation evaluation, PathSource source, CacheLock lock) {
+        try {
+            AnswerCache cache = source.querier.getCache();
+            int outcomeCount = cache.getOutcomeCount();
+            evaluation.setFlags(Evaluation.CITED, false);
+            if (evaluator.readEvaluation(evaluation, source)) {
+                return true;
+            }
+            if (scheduler.refuseEvaluation(evaluation)) {
+                decideRefusal(evaluation, source);
+                return true;
+            }
+            if (scheduler.deferEvaluation(evaluation)) {
+                return false;
+            }
+            cache.recordUse(log.getNowMillis());
+            lock.lockCache(cache);
+            // Another event loop may have written an answer since the first read, and no outcome would wake its waiter.
+            return (cache.getOutcomeCount() != outcomeCount && evaluator.readEvaluation(evaluation, source))
+                    || planPath(evaluation, source, lock);
+        } catch (RuntimeException | OutOfMemoryError e) {
+            return decideFailure(evaluation, e);
+        }
+    }
+
+    /** Returns true when the evaluator has the path's result, and false when the path waits. */
+    private boolean planPath(Evaluation evaluation, PathSource source, CacheLock lock) {
         boolean isLate = evaluation.hasFlag(Evaluation.COMPLETE);
-        long ageMillis = log.getNowMillis() - evaluation.getArrivalMillis();
+        long ageMillis = log.getNowMillis() - evaluation.arrivalMillis;
         boolean mayAsk = isLate
                 ? ageMillis < LATE_LIMIT_MILLIS || evaluation.hasFlag(Evaluation.MISSED)
                 : ageMillis < TIME_LIMIT_MILLIS;
         evaluation.setFlags(Evaluation.MISSED, false);
-        Reason missingCause = planner.fetchGap(mayAsk && !evaluation.hasFlag(Evaluation.CACHE_ONLY));
+        Reason missingCause = planner.fetchGap(evaluation, source, mayAsk && !evaluation.hasFlag(Evaluation.CACHE_ONLY));
         if (evaluation.awaitedCount > 0 || evaluation.isBlocked) {
             if (!isLate) {
-                scheduler.awaitOutcomes();
+                evaluation.setFlags(Evaluation.CITED, evaluator.storeCitations(evaluation, source));
+                scheduler.awaitOutcomes(evaluation);
                 return false;
             }
-            missingCause = planner.fetchGap(false);
+            missingCause = planner.fetchGap(evaluation, source, false);
         }
         lock.close();
-        evaluator.decidePath(source, missingCause);
-        planner.reportRefusals();
+        evaluator.decidePath(evaluation, source, missingCause);
+        planner.reportRefusals(source);
         return true;
     }
 
     /** A refusal must cost far less than a verdict, so it does not find out why each answer is missing. */
-    private void decideRefusal() {
+    private void decideRefusal(Evaluation evaluation, PathSource source) {
         evaluation.isRetryable = true;
-        evaluator.decidePath(evaluation.getOwner(), Reason.OVERLOADED);
+        evaluator.decidePath(evaluation, source, Reason.OVERLOADED);
         if (!evaluator.result.leakProven) {
             evaluator.result.setRefused(Reason.OVERLOADED, null);
         }
     }
 
-    private boolean decideFailure(Throwable cause) {
+    private boolean decideFailure(Evaluation evaluation, Throwable cause) {
         LOG.error("the evaluation of a path failed", cause);
         evaluator.result.setRefused(Reason.OVERLOADED, "the node failed to evaluate the path; see its log");
         evaluation.isRetryable = true;
         return true;
     }
 
-    private void deliverResult() {
+    private void deliverResult(Evaluation evaluation, PathSource source) {
         try {
-            evaluation.getOwner().completePath(evaluation, evaluator.result);
+            source.completePath(evaluation, evaluator.result);
         } catch (RuntimeException | OutOfMemoryError e) {
             LOG.error("the delivery of a result failed", e);
         }
-        scheduler.completeEvaluation();
+        scheduler.completeEvaluation(evaluation, source);
     }
 }

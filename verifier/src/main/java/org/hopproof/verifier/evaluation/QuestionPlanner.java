@@ -1,5 +1,7 @@
 package org.hopproof.verifier.evaluation;
 
+import org.hopproof.verifier.cache.HopCodes;
+import org.hopproof.core.path.NormalizedPath;
 import org.hopproof.core.verdict.Answer;
 import org.hopproof.core.verdict.HopType;
 import org.hopproof.core.verdict.Reason;
@@ -25,14 +27,13 @@ final class QuestionPlanner {
     /** A peering takes a further round after a new epoch, a new token, or a wait for another event loop's question. */
     private static final int MAX_CLAIM_ROUND_COUNT = 5;
 
+    private static final int PROVIDER = Answer.PROVIDER.ordinal();
     private static final Reason[] REASONS = Reason.values();
 
     private final PathEvaluator evaluator;
     private final AnswerFetcher fetcher;
-    private final Evaluation evaluation;
     private final QuestionDispatcher dispatcher;
     private final Result result;
-    private final long[] words;
     private Reason missingCause = Reason.NONE;
     private boolean isCauseFromUnprovenHop;
 
@@ -50,20 +51,18 @@ final class QuestionPlanner {
     private boolean hasRefusal;
 
     QuestionPlanner(
-            Evaluation evaluation, PathEvaluator evaluator, AnswerFetcher fetcher, QuestionDispatcher dispatcher) {
-        this.evaluation = evaluation;
+            PathEvaluator evaluator, AnswerFetcher fetcher, QuestionDispatcher dispatcher) {
         this.dispatcher = dispatcher;
         this.evaluator = evaluator;
         this.fetcher = fetcher;
         result = evaluator.result;
-        words = evaluator.words;
-        fetchedPlans = new long[words.length];
-        causes = new byte[words.length];
-        blockedEnds = new boolean[words.length];
+        fetchedPlans = new long[2 * NormalizedPath.MAX_LENGTH];
+        causes = new byte[2 * NormalizedPath.MAX_LENGTH];
+        blockedEnds = new boolean[2 * NormalizedPath.MAX_LENGTH];
     }
 
     /** Fetches what the gap lacks, and returns the cause of the answers that stay missing. */
-    Reason fetchGap(boolean mayWait) {
+    Reason fetchGap(Evaluation evaluation, PathSource source, boolean mayWait) {
         evaluation.mayWait = mayWait;
         evaluation.isBlocked = false;
         evaluation.awaitedCount = 0;
@@ -74,82 +73,114 @@ final class QuestionPlanner {
         if (missingCause != Reason.NONE) {
             missingCause = Reason.NONE;
         }
+        fetcher.beginPath();
         int gapStart = evaluator.gapStart;
         int gapEnd = evaluator.gapEnd;
+        boolean trustsGuess = mayWait && !evaluation.hasFlag(Evaluation.HEDGED);
         int roundTripMillis = 0;
+        // The first hop that cannot be on the up-ramp, the last that cannot be on the down-ramp, and the outermost proven ones.
+        int firstNonUpHop = gapEnd;
+        int lastNonDownHop = evaluator.isDownstream ? -1 : gapEnd;
+        int firstDownHop = gapEnd;
+        int lastUpHop = -1;
+        evaluator.hasMutualTransitInGap = false;
         for (int hop = gapStart; hop < gapEnd; hop++) {
-            if (result.getHopType(hop) == HopType.UNPROVEN) {
-                roundTripMillis = Math.max(roundTripMillis, fetchUnprovenHop(hop));
+            int code = result.hopCodes[hop];
+            boolean mayAscend = HopCodes.getAnswer(code, 0) == PROVIDER;
+            boolean mayDescend = HopCodes.getAnswer(code, 1) == PROVIDER;
+            if (mayAscend) {
+                lastUpHop = hop;
+                evaluator.hasMutualTransitInGap |= mayDescend;
+            } else if (mayDescend) {
+                firstDownHop = Math.min(firstDownHop, hop);
+            } else if (code == 0 && trustsGuess && fetcher.lookUpNewLink(evaluation, source, guessCustomer(hop))) {
+                continue;
+            } else if (HopCodes.isUnproven(code)) {
+                roundTripMillis = Math.max(roundTripMillis, fetchUnprovenHop(evaluation, hop));
+                mayAscend = mayExtendRamp(evaluation, 2 * hop);
+                mayDescend = mayExtendRamp(evaluation, 2 * hop + 1);
             }
+            firstNonUpHop = mayAscend ? firstNonUpHop : Math.min(firstNonUpHop, hop);
+            lastNonDownHop = mayDescend ? lastNonDownHop : Math.max(lastNonDownHop, hop);
         }
         if (!evaluation.hasFlag(Evaluation.SENT)) {
-            evaluation.setInt(Evaluation.ROUND_TRIP_MILLIS, roundTripMillis);
+            evaluation.roundTripMillis = roundTripMillis;
         }
-        int firstNonUpHop = gapStart;
-        while (firstNonUpHop < gapEnd && mayExtendRamp(2 * firstNonUpHop)) {
-            firstNonUpHop++;
-        }
-        int lastNonDownHop = evaluator.isDownstream ? gapEnd - 1 : gapEnd;
-        while (evaluator.isDownstream && lastNonDownHop >= gapStart && mayExtendRamp(2 * lastNonDownHop + 1)) {
-            lastNonDownHop--;
-        }
-        for (int hop = gapStart; hop < gapEnd; hop++) {
-            if (result.getHopType(hop) == HopType.DOWN && hop < lastNonDownHop) {
-                fetchIfMissing(2 * hop);
-            } else if (result.getHopType(hop) == HopType.UP && hop > firstNonUpHop) {
-                fetchIfMissing(2 * hop + 1);
-            }
+        if (firstDownHop < lastNonDownHop || lastUpHop > firstNonUpHop) {
+            fetchValleyEnds(evaluation, firstNonUpHop, lastNonDownHop);
         }
         boolean isApexOnly = evaluator.isDownstream && gapEnd - gapStart == 1;
         if (isApexOnly && !hasExclusion && result.getHopType(gapStart) == HopType.UNLISTED) {
-            fetchPeerClaims(gapStart);
+            fetchPeerClaims(evaluation, gapStart);
         }
         return missingCause;
     }
 
     /** Reports the refusals of the last plan that keep the decided path from being a proven leak. */
-    void reportRefusals() {
+    void reportRefusals(PathSource source) {
         if (hasRefusal) {
             evaluator.reportBlockedEnds(
-                    evaluation.getOwner(), endIndex -> getCause(endIndex) == Reason.BUDGET_EXCEEDED);
+                    source, endIndex -> getCause(endIndex) == Reason.BUDGET_EXCEEDED);
         }
     }
 
-    /** Returns the round trip of the end that is asked first. */
-    private int fetchUnprovenHop(int hop) {
-        int hopCount = evaluation.path.getHopCount();
-        boolean isExpectedUp = !evaluator.isDownstream || (hop == 0 && hopCount >= 2);
-        boolean isExpectedDown = evaluator.isDownstream && hop == hopCount - 1 && hopCount >= 4;
-        int endIndex = isExpectedUp || (!isExpectedDown && 2 * hop <= hopCount) ? 2 * hop : 2 * hop + 1;
-        boolean isExpected = isExpectedUp || isExpectedDown;
+    /** Fetches the missing end of each proven hop that no further answer can put on its ramp. */
+    private void fetchValleyEnds(Evaluation evaluation, int firstNonUpHop, int lastNonDownHop) {
+        for (int hop = evaluator.gapStart; hop < evaluator.gapEnd; hop++) {
+            if (result.getHopType(hop) == HopType.DOWN && hop < lastNonDownHop) {
+                fetchIfMissing(evaluation, 2 * hop);
+            } else if (result.getHopType(hop) == HopType.UP && hop > firstNonUpHop) {
+                fetchIfMissing(evaluation, 2 * hop + 1);
+            }
+        }
+    }
+
+    private boolean isExpectedUp(int hop) {
+        return !evaluator.isDownstream || (hop == 0 && evaluator.hopCount >= 2);
+    }
+
+    private boolean isExpectedDown(int hop) {
+        return evaluator.isDownstream && hop == evaluator.hopCount - 1 && evaluator.hopCount >= 4;
+    }
+
+    /** Returns the index of the end of {@code hop} that is asked first. */
+    private int guessCustomer(int hop) {
+        return isExpectedUp(hop) || (!isExpectedDown(hop) && 2 * hop <= evaluator.hopCount) ? 2 * hop : 2 * hop + 1;
+    }
+
+    /** Returns the round trip of the end that is asked first. A lookup goes no further than this host's relay, and has none. */
+    private int fetchUnprovenHop(Evaluation evaluation, int hop) {
+        int endIndex = guessCustomer(hop);
+        if (getAnswer(endIndex) != Answer.NONE) {
+            evaluation.setFlags(Evaluation.EAGER, true);
+            fetchIfMissing(evaluation, endIndex ^ 1);
+            return fetcher.isLookingUp ? 0 : getRoundTripMillis(fetcher.fetchedWord);
+        }
+        fetchIfMissing(evaluation, endIndex);
+        boolean isLookup = fetcher.isLookingUp;
+        int roundTripMillis = isLookup ? 0 : getRoundTripMillis(fetcher.fetchedWord);
+        boolean isExpected = isExpectedUp(hop) || isExpectedDown(hop);
         // The likely provider would be charged for each customer that its policy omits, and could prove no leak.
-        boolean mayAskEarly = !isExpected || evaluation.getTokenHalf(endIndex ^ 1, 0) != 0;
+        boolean mayAskEarly = !isExpected || fetcher.getTokenHalf(evaluation, endIndex ^ 1, 0) != 0;
         int maxTwoRoundsMillis =
                 !mayAskEarly ? Integer.MAX_VALUE : isExpected ? MAX_TWO_ROUNDS_MILLIS : MAX_GUESSED_TWO_ROUNDS_MILLIS;
-        fetchIfMissing(endIndex);
-        // A lookup goes no further than this host's relay.
-        boolean isLookup = fetcher.isLookingUp;
-        int roundTripMillis = isLookup ? 0 : getRoundTripMillis(endIndex);
-        if ((isOverdue(endIndex) && mayAskEarly)
+        if ((isOverdue(evaluation, endIndex) && mayAskEarly)
                 || !isPending(endIndex)
-                || LinkEnd.getFailure(words[endIndex]) != Reason.NONE
-                || (!isLookup && roundTripMillis + getRoundTripMillis(endIndex ^ 1) > maxTwoRoundsMillis)) {
+                || LinkEnd.getFailure(fetcher.fetchedWord) != Reason.NONE
+                || (!isLookup && roundTripMillis + getRoundTripMillis(fetcher.otherWord) > maxTwoRoundsMillis)) {
             evaluation.setFlags(Evaluation.EAGER, true);
-            fetchIfMissing(endIndex ^ 1);
+            fetchIfMissing(evaluation, endIndex ^ 1);
         }
         return roundTripMillis;
     }
 
-    /** Returns whether the end says provider, or may yet say it in answer to {@link #fetchUnprovenHop}. */
-    private boolean mayExtendRamp(int endIndex) {
-        return getAnswer(endIndex) == Answer.PROVIDER
-                || (!isOverdue(endIndex)
-                        && result.getHopType(endIndex >> 1) == HopType.UNPROVEN
-                        && isPending(endIndex));
+    /** Returns whether an end of a hop that was unproven may yet say provider, in answer to {@link #fetchUnprovenHop}. */
+    private boolean mayExtendRamp(Evaluation evaluation, int endIndex) {
+        return isPending(endIndex) && HopCodes.isUnproven(result.hopCodes[endIndex >> 1]) && !isOverdue(evaluation, endIndex);
     }
 
     /** A blocked end is overdue at once, because its path may be refused before the hedge timer expires. */
-    private boolean isOverdue(int endIndex) {
+    private boolean isOverdue(Evaluation evaluation, int endIndex) {
         return evaluation.hasFlag(Evaluation.HEDGED) || (fetchedPlans[endIndex] == planNumber && blockedEnds[endIndex]);
     }
 
@@ -162,32 +193,32 @@ final class QuestionPlanner {
     }
 
     /** Tries the sealed answers first. Then asks both ends again if their claims were not lately tried together, or were withheld and this route has new tokens. */
-    private void fetchPeerClaims(int hop) {
+    private void fetchPeerClaims(Evaluation evaluation, int hop) {
         evaluation.awaitsPeerClaims = true;
-        boolean awaitsSender = fetcher.awaitPeerKey(2 * hop);
-        if (fetcher.awaitPeerKey(2 * hop + 1) || awaitsSender) {
+        boolean awaitsSender = fetcher.awaitPeerKey(evaluation, 2 * hop);
+        if (fetcher.awaitPeerKey(evaluation, 2 * hop + 1) || awaitsSender) {
             return;
         }
-        long flags = words[2 * hop] & words[2 * hop + 1];
-        if ((flags & LinkEnd.PAIRED) != 0 && !(evaluation.mayWait && fetcher.isRenewalDue(hop))) {
+        long flags = fetcher.findWord(evaluation, 2 * hop) & fetcher.findWord(evaluation, 2 * hop + 1);
+        if ((flags & LinkEnd.PAIRED) != 0 && !(evaluation.mayWait && fetcher.isRenewalDue(evaluation, hop))) {
             evaluation.lacksLinkToken = (flags & LinkEnd.WITHHELD) != 0;
-            if (!evaluation.lacksLinkToken || !fetcher.hasNewLinkTokens(hop)) {
+            if (!evaluation.lacksLinkToken || !fetcher.hasNewLinkTokens(evaluation, hop)) {
                 return;
             }
         }
         // One claim is useless without the other, so both ends are checked before either is asked.
         boolean mayWait = evaluation.mayWait;
         evaluation.mayWait = false;
-        Reason senderCause = fetcher.fetchAnswer(2 * hop, words, true);
-        Reason receiverCause = fetcher.fetchAnswer(2 * hop + 1, words, true);
+        Reason senderCause = fetcher.fetchAnswer(evaluation, 2 * hop, true);
+        Reason receiverCause = fetcher.fetchAnswer(evaluation, 2 * hop + 1, true);
         evaluation.mayWait = mayWait;
         if (isFailure(senderCause) || isFailure(receiverCause)) {
             missingCause = isFailure(senderCause) ? senderCause : receiverCause;
-        } else if (!mayWait || countClaimRounds(hop) > MAX_CLAIM_ROUND_COUNT) {
+        } else if (!mayWait || countClaimRounds(evaluation, hop) > MAX_CLAIM_ROUND_COUNT) {
             missingCause = Reason.TIMEOUT;
         } else {
-            recordCause(hop, fetcher.fetchAnswer(2 * hop, words, true));
-            recordCause(hop, fetcher.fetchAnswer(2 * hop + 1, words, true));
+            recordCause(hop, fetcher.fetchAnswer(evaluation, 2 * hop, true));
+            recordCause(hop, fetcher.fetchAnswer(evaluation, 2 * hop + 1, true));
         }
     }
 
@@ -195,10 +226,11 @@ final class QuestionPlanner {
      * Counts a round unless one is in flight, and returns their number. Any outcome at an end, such as the hit of another
      * path's lookup, clears {@code END_WAITING} while the question stays in flight.
      */
-    private int countClaimRounds(int hop) {
+    private int countClaimRounds(Evaluation evaluation, int hop) {
         int flags = evaluation.getEndFlags(2 * hop) | evaluation.getEndFlags(2 * hop + 1);
-        boolean isInFlight = (flags & Evaluation.END_WAITING) != 0 || fetcher.isAsking(hop);
-        return evaluation.addInt(Evaluation.CLAIM_ROUND_COUNT, isInFlight ? 0 : 1);
+        boolean isInFlight = (flags & Evaluation.END_WAITING) != 0 || fetcher.isAsking(evaluation, hop);
+        evaluation.claimRoundCount += isInFlight ? 0 : 1;
+        return evaluation.claimRoundCount;
     }
 
     private static boolean isFailure(Reason cause) {
@@ -210,19 +242,17 @@ final class QuestionPlanner {
         return (endIndex & 1) == 0 ? result.getSenderAnswer(hop) : result.getReceiverAnswer(hop);
     }
 
-    private int getRoundTripMillis(int endIndex) {
-        // Both words are 0 for a link with an end that is not in the directory.
-        return (words[endIndex] | words[endIndex ^ 1]) == 0
-                ? 0
-                : dispatcher.getRoundTripMillis(LinkEnd.getIndex(words[endIndex]));
+    /** {@code word} is one of the two of the last fetch. */
+    private int getRoundTripMillis(long word) {
+        return (fetcher.fetchedWord | fetcher.otherWord) == 0 ? 0 : dispatcher.getRoundTripMillis(LinkEnd.getIndex(word));
     }
 
-    private void fetchIfMissing(int endIndex) {
+    private void fetchIfMissing(Evaluation evaluation, int endIndex) {
         if (fetchedPlans[endIndex] != planNumber && getAnswer(endIndex) == Answer.NONE) {
             fetchedPlans[endIndex] = planNumber;
             boolean wasBlocked = evaluation.isBlocked;
             evaluation.isBlocked = false;
-            Reason cause = fetcher.fetchAnswer(endIndex, words, false);
+            Reason cause = fetcher.fetchAnswer(evaluation, endIndex, false);
             blockedEnds[endIndex] = evaluation.isBlocked;
             evaluation.isBlocked |= wasBlocked;
             causes[endIndex] = (byte) cause.ordinal();

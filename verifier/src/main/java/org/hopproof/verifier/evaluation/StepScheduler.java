@@ -1,5 +1,6 @@
 package org.hopproof.verifier.evaluation;
 
+import org.hopproof.verifier.fetch.SlotTable;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
@@ -10,7 +11,7 @@ import org.hopproof.verifier.fetch.QuestionDispatcher;
 /**
  * Decides when each evaluation of a {@link Pipeline} has its next step: after an outcome, when the window of the {@link
  * AdmissionController} has opened, or when its timer expires. One that waits for its result always has a timer, so none
- * is lost. A method without a slot is about the selected evaluation. Confined to one event loop.
+ * is lost. Confined to one event loop.
  */
 public final class StepScheduler {
     /** The time that a second round gets besides its round trip, when a guessed end stays silent. */
@@ -34,7 +35,7 @@ public final class StepScheduler {
 
     private final ScheduledExecutorService eventLoop;
     private final LogReader log;
-    private final Evaluation evaluation;
+    private final SlotTable<Evaluation, PathSource> evaluations;
     private final QuestionDispatcher dispatcher;
     private final Runnable stages;
     private final long maxWaitingBytes;
@@ -60,13 +61,13 @@ public final class StepScheduler {
     StepScheduler(
             ScheduledExecutorService eventLoop,
             LogReader log,
-            Evaluation evaluation,
+            SlotTable<Evaluation, PathSource> evaluations,
             QuestionDispatcher dispatcher,
             Runnable stages,
             long maxWaitingBytes) {
         this.eventLoop = eventLoop;
         this.log = log;
-        this.evaluation = evaluation;
+        this.evaluations = evaluations;
         this.dispatcher = dispatcher;
         this.stages = stages;
         this.maxWaitingBytes = Math.min(MAX_WAITING_BYTES, maxWaitingBytes);
@@ -94,10 +95,10 @@ public final class StepScheduler {
         return getFreeWindowSize() > 0 && !admission.hasBacklog(log.getNowMillis());
     }
 
-    void markReady() {
+    void markReady(Evaluation evaluation) {
         if (!evaluation.hasFlag(Evaluation.READY)) {
             evaluation.setFlags(Evaluation.READY, true);
-            readySlots.add(evaluation.getSlot());
+            readySlots.add(evaluation.index);
         }
     }
 
@@ -114,9 +115,9 @@ public final class StepScheduler {
         int count = 0;
         for (; count < batch.length && polledCount < readySlots.size(); count++) {
             batch[count] = readySlots.getInt(polledCount++);
-            evaluation.selectSlot(batch[count]);
+            Evaluation evaluation = evaluations.getSlot(batch[count]);
             evaluation.setFlags(Evaluation.READY | Evaluation.THROTTLED, false);
-            evaluation.addInt(Evaluation.STEP_COUNT, 1);
+            evaluation.stepCount++;
         }
         if (polledCount == readySlots.size()) {
             readySlots.clear();
@@ -131,11 +132,11 @@ public final class StepScheduler {
         long maxCount = Math.min(batch.length, (getFreeWindowSize() + 1) / 2);
         int count = 0;
         while (count < maxCount && admission.hasWaitingRequests()) {
-            evaluation.selectSlot(admission.pollRequest());
+            Evaluation evaluation = evaluations.getSlot(admission.pollRequest());
             if (evaluation.hasFlag(Evaluation.DEFERRED)) {
                 evaluation.setFlags(Evaluation.DEFERRED, false);
                 evaluation.setFlags(Evaluation.RESUMED, true);
-                batch[count++] = evaluation.getSlot();
+                batch[count++] = evaluation.index;
             }
         }
         return count;
@@ -149,30 +150,30 @@ public final class StepScheduler {
     }
 
     private void handleOldRequest(int slot) {
-        evaluation.selectSlot(slot);
+        Evaluation evaluation = evaluations.getSlot(slot);
         if (evaluation.hasFlag(Evaluation.DEFERRED)) {
             evaluation.setFlags(Evaluation.DEFERRED, false);
-            markReady();
+            markReady(evaluation);
         }
     }
 
     /** Returns whether a path that the cache does not decide is refused. */
-    boolean refuseEvaluation() {
+    boolean refuseEvaluation(Evaluation evaluation) {
         if (evaluation.hasFlag(Evaluation.ADMITTED)) {
             return false;
         }
         long nowMillis = log.getNowMillis();
         if (!evaluation.hasFlag(Evaluation.SUSPENDED)) {
-            admission.recordArrival(evaluation.getArrivalMillis(), nowMillis);
+            admission.recordArrival(evaluation.arrivalMillis, nowMillis);
             if (waitingBytes >= maxWaitingBytes) {
                 return true;
             }
         }
-        return admission.isTooOld(evaluation.getArrivalMillis(), nowMillis);
+        return admission.isTooOld(evaluation.arrivalMillis, nowMillis);
     }
 
     /** Returns whether the path must wait for the window, and makes it wait if so. */
-    boolean deferEvaluation() {
+    boolean deferEvaluation(Evaluation evaluation) {
         if (evaluation.hasFlag(Evaluation.ADMITTED | Evaluation.RESUMED)
                 || (getFreeWindowSize() > 0 && !admission.hasWaitingRequests())) {
             evaluation.setFlags(Evaluation.RESUMED | Evaluation.DEFERRED, false);
@@ -180,94 +181,101 @@ public final class StepScheduler {
         }
         if (!evaluation.hasFlag(Evaluation.DEFERRED)) {
             evaluation.setFlags(Evaluation.DEFERRED, true);
-            admission.addRequest(evaluation.getOwner().backlog, evaluation.getSlot(), evaluation.getArrivalMillis());
+            admission.addRequest(evaluation.getOwner().backlog, evaluation.index, evaluation.arrivalMillis);
         }
-        suspendEvaluation(NEVER);
+        suspendEvaluation(evaluation, NEVER);
         scheduleWakeUp(log.getNowMillis() + 1);
         return true;
     }
 
     /** Suspends a path whose step waits for an end or is blocked. */
-    void awaitOutcomes() {
+    void awaitOutcomes(Evaluation evaluation) {
         if (evaluation.awaitedCount > 0 && !evaluation.hasFlag(Evaluation.ADMITTED)) {
             evaluation.setFlags(Evaluation.ADMITTED, true);
-            admission.recordRoundTrip(evaluation.getInt(Evaluation.ROUND_TRIP_MILLIS));
+            admission.recordRoundTrip(evaluation.roundTripMillis);
         }
-        if (evaluation.awaitedCount < evaluation.getInt(Evaluation.WAIT_COUNT)) {
+        if (evaluation.awaitedCount < evaluation.waitCount) {
             evaluation.setFlags(Evaluation.EAGER, true);
         }
         if (evaluation.awaitedCount > 0 && !evaluation.hasFlag(Evaluation.SENT)) {
             evaluation.setFlags(Evaluation.SENT, true);
-            evaluation.setInt(Evaluation.SEND_DELAY_MILLIS, (int) (log.getNowMillis() - evaluation.getArrivalMillis()));
+            evaluation.sendDelayMillis = (int) (log.getNowMillis() - evaluation.arrivalMillis);
         }
         // Only one prover of a blocked path is congested, so the path must not delay the deferred ones.
-        suspendEvaluation(Math.min(getHedgeMillis(), evaluation.isBlocked ? getBackOffMillis() : NEVER));
+        suspendEvaluation(evaluation, Math.min(getHedgeMillis(evaluation), evaluation.isBlocked ? getBackOffMillis(evaluation) : NEVER));
     }
 
     /** Follows the end of one wait. {@code mayNeedQuestion} says that the outcome may be the cause of a further question. */
-    void handleOutcome(boolean mayNeedQuestion) {
-        boolean isLast = evaluation.getInt(Evaluation.WAIT_COUNT) == 0;
-        int stepCount = evaluation.getInt(Evaluation.STEP_COUNT);
+    void handleOutcome(Evaluation evaluation, boolean mayNeedQuestion) {
+        boolean isLast = evaluation.waitCount == 0;
+        int stepCount = evaluation.stepCount;
         int delayMillis = isLast || stepCount < MAX_IMMEDIATE_STEP_COUNT ? 0 : stepCount / 4;
         if (!evaluation.hasFlag(Evaluation.COMPLETE)) {
             if (isLast || mayNeedQuestion || evaluation.hasFlag(Evaluation.EAGER)) {
-                scheduleStep(delayMillis);
+                scheduleStep(evaluation, delayMillis);
             }
-        } else if (evaluation.getOwner().acceptsLateResult(evaluation.getPathId())) {
-            scheduleStep(delayMillis + lateStepCount++ / LATE_STEPS_PER_MILLI);
+        } else if (evaluation.getOwner().acceptsLateResult(evaluation.pathId)) {
+            scheduleStep(evaluation, delayMillis + lateStepCount++ / LATE_STEPS_PER_MILLI);
         } else {
-            closeIfUnused();
+            closeIfUnused(evaluation, evaluation.getOwner());
         }
     }
 
-    private void scheduleStep(int delayMillis) {
+    private void scheduleStep(Evaluation evaluation, int delayMillis) {
         if (delayMillis == 0) {
-            markReady();
+            markReady(evaluation);
         } else if (!evaluation.hasFlag(Evaluation.THROTTLED)) {
             evaluation.setFlags(Evaluation.THROTTLED, true);
-            setTimer(log.getNowMillis() + delayMillis);
+            setTimer(evaluation, log.getNowMillis() + delayMillis);
         }
     }
 
     /** Follows the delivery of a result. */
-    void completeEvaluation() {
+    void completeEvaluation(Evaluation evaluation, PathSource source) {
         if (evaluation.hasFlag(Evaluation.SUSPENDED)) {
-            countSuspended(-1);
+            countSuspended(evaluation, -1);
         }
-        timers.cancelTimer(evaluation.getSlot());
-        evaluation.setFlags(Evaluation.SUSPENDED | Evaluation.DEFERRED, false);
+        evaluation.setFlags(Evaluation.SUSPENDED | Evaluation.DEFERRED | Evaluation.CITED, false);
         evaluation.setFlags(Evaluation.COMPLETE | Evaluation.ADMITTED, true);
+        if (closeIfUnused(evaluation, source)) {
+            return;
+        }
+        timers.cancelTimer(evaluation.index);
         // A watched path counts towards the memory of routes, so a silent prover cannot crowd out new paths with it.
-        if (evaluation.getOwner().acceptsLateResult(evaluation.getPathId())) {
-            releaseCharge();
-        }
-        closeIfUnused();
-    }
-
-    private void closeIfUnused() {
-        if (evaluation.getInt(Evaluation.WAIT_COUNT) == 0 && !evaluation.hasFlag(Evaluation.READY)) {
-            timers.cancelTimer(evaluation.getSlot());
-            releaseCharge();
-            evaluation.close();
+        if (source.acceptsLateResult(evaluation.pathId)) {
+            releaseCharge(evaluation);
         }
     }
 
-    private void releaseCharge() {
-        waitingBytes -= evaluation.getInt(Evaluation.CHARGED_BYTES);
-        evaluation.setInt(Evaluation.CHARGED_BYTES, 0);
+    private boolean closeIfUnused(Evaluation evaluation, PathSource source) {
+        if (evaluation.waitCount > 0 || evaluation.hasFlag(Evaluation.READY)) {
+            return false;
+        }
+        timers.cancelTimer(evaluation.index);
+        releaseCharge(evaluation);
+        evaluation.clear();
+        evaluations.freeSlot(evaluation, source);
+        source.store.setEvaluationSlot(evaluation.pathId, 0);
+        source.releasePath(evaluation.pathId);
+        return true;
     }
 
-    private long getBackOffMillis() {
-        return log.getNowMillis() + 2 + (log.getNowMillis() - evaluation.getArrivalMillis()) / 4;
+    private void releaseCharge(Evaluation evaluation) {
+        waitingBytes -= evaluation.chargedBytes;
+        evaluation.chargedBytes = 0;
+    }
+
+    private long getBackOffMillis(Evaluation evaluation) {
+        return log.getNowMillis() + 2 + (log.getNowMillis() - evaluation.arrivalMillis) / 4;
     }
 
     /** Returns when the path stops trusting the guesses of its first round. */
-    private long getHedgeMillis() {
+    private long getHedgeMillis(Evaluation evaluation) {
         if (evaluation.hasFlag(Evaluation.HEDGED) || !evaluation.hasFlag(Evaluation.SENT)) {
             return NEVER;
         }
-        long sentMillis = evaluation.getArrivalMillis() + evaluation.getInt(Evaluation.SEND_DELAY_MILLIS);
-        int roundTripMillis = evaluation.getInt(Evaluation.ROUND_TRIP_MILLIS);
+        long sentMillis = evaluation.arrivalMillis + evaluation.sendDelayMillis;
+        int roundTripMillis = evaluation.roundTripMillis;
         long deadlineMillis = evaluation.getDeadlineMillis();
         long dueMillis = Math.max(
                 (sentMillis + roundTripMillis + deadlineMillis) / 2,
@@ -277,24 +285,23 @@ public final class StepScheduler {
         return dueMillis > log.getNowMillis() || evaluation.awaitsFirstRound() ? dueMillis : NEVER;
     }
 
-    private void suspendEvaluation(long dueMillis) {
+    private void suspendEvaluation(Evaluation evaluation, long dueMillis) {
         if (!evaluation.hasFlag(Evaluation.SUSPENDED)) {
             evaluation.setFlags(Evaluation.SUSPENDED, true);
-            countSuspended(1);
+            countSuspended(evaluation, 1);
         }
-        if (evaluation.getInt(Evaluation.CHARGED_BYTES) == 0) {
+        if (evaluation.chargedBytes == 0) {
             PathSource source = evaluation.getOwner();
-            int pathId = evaluation.getPathId();
-            int bytesPerHop = source.querier.evidence() == null ? BYTES_PER_HOP : EVIDENCE_BYTES_PER_HOP;
-            int recordBytes = Integer.BYTES * (source.store.getNextId(pathId) - pathId);
-            waitingBytes += evaluation.addInt(
-                    Evaluation.CHARGED_BYTES,
-                    BYTES_PER_PATH + recordBytes + bytesPerHop * source.store.getLength(pathId));
+            int bytesPerHop = source.querier.getEvidence() == null ? BYTES_PER_HOP : EVIDENCE_BYTES_PER_HOP;
+            evaluation.chargedBytes = BYTES_PER_PATH
+                    + Integer.BYTES * source.store.getSize(evaluation.pathId)
+                    + bytesPerHop * source.store.getLength(evaluation.pathId);
+            waitingBytes += evaluation.chargedBytes;
         }
-        setTimer(dueMillis);
+        setTimer(evaluation, dueMillis);
     }
 
-    private void countSuspended(int difference) {
+    private void countSuspended(Evaluation evaluation, int difference) {
         if (evaluation.hasFlag(Evaluation.RETRY)) {
             retryCount += difference;
         } else if (evaluation.isBackground()) {
@@ -302,9 +309,9 @@ public final class StepScheduler {
         }
     }
 
-    private void setTimer(long dueMillis) {
+    private void setTimer(Evaluation evaluation, long dueMillis) {
         long deadlineMillis = evaluation.hasFlag(Evaluation.COMPLETE) ? NEVER : evaluation.getDeadlineMillis();
-        scheduleWakeUp(timers.setTimer(evaluation.getSlot(), Math.min(dueMillis, deadlineMillis), log.getNowMillis()));
+        scheduleWakeUp(timers.setTimer(evaluation.index, Math.min(dueMillis, deadlineMillis), log.getNowMillis()));
     }
 
     private void recordProgress() {
@@ -343,11 +350,11 @@ public final class StepScheduler {
             for (int slot = timers.pollExpired(nowMillis);
                     slot != TimerWheel.NONE;
                     slot = timers.pollExpired(nowMillis)) {
-                evaluation.selectSlot(slot);
-                if (nowMillis < evaluation.getDeadlineMillis() && nowMillis >= getHedgeMillis()) {
+                Evaluation evaluation = evaluations.getSlot(slot);
+                if (nowMillis < evaluation.getDeadlineMillis() && nowMillis >= getHedgeMillis(evaluation)) {
                     evaluation.setFlags(Evaluation.HEDGED | Evaluation.EAGER, true);
                 }
-                markReady();
+                markReady(evaluation);
             }
             stages.run();
         } finally {

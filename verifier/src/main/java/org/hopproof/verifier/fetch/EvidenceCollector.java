@@ -23,7 +23,7 @@ public final class EvidenceCollector {
     /** Returns a querier with a private cache that has the tokens of {@code source}, so that it spends no budget. */
     public static Querier createQuerier(NormalizedPath path, Querier source) {
         AnswerCache cache = new AnswerCache(null);
-        AnswerCache shared = source.cache();
+        AnswerCache shared = source.getCache();
         try (CacheLock lock = new CacheLock()) {
             lock.lockCache(shared);
             for (int hop = 0; hop < path.getHopCount(); hop++) {
@@ -41,7 +41,7 @@ public final class EvidenceCollector {
                 }
             }
         }
-        return new Querier(source.asn(), cache, new EvidenceCollector());
+        return new Querier(source.getAsn(), cache, new EvidenceCollector());
     }
 
     /** Adds {@code proof}, unless one of the same epoch is present: that one may hold the peer key. */

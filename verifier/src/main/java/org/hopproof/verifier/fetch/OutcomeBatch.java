@@ -13,7 +13,6 @@ import org.hopproof.log.directory.Directory;
 import org.hopproof.transport.AnswerListener;
 import org.hopproof.transport.SealedAnswerSource;
 import org.hopproof.verifier.cache.CacheLock;
-import org.hopproof.verifier.cache.LinkBatch;
 
 /**
  * The open and check stages: collects the sealed and live answers of one read, checks them together against the log's
@@ -34,11 +33,10 @@ final class OutcomeBatch implements AnswerListener, SealedAnswerSource.Listener 
 
     private final EventLoop eventLoop;
     private final LogReader log;
-    private final OpenQuestions questions;
+    private final SlotTable<OpenQuestion, Querier> questions;
     private final OutcomeWriter writer;
     private final Waiters waiters;
     private final QuestionDispatcher dispatcher;
-    private final LinkBatch links = new LinkBatch();
     private final AnswerBatch batch = new AnswerBatch(LaneSelector.Mode.AUTOMATIC);
     private final byte[] answers = new byte[AnswerBatch.CAPACITY * ANSWER_LENGTH];
     private final int[] tags = new int[AnswerBatch.CAPACITY];
@@ -54,7 +52,7 @@ final class OutcomeBatch implements AnswerListener, SealedAnswerSource.Listener 
     OutcomeBatch(
             EventLoop eventLoop,
             LogReader log,
-            OpenQuestions questions,
+            SlotTable<OpenQuestion, Querier> questions,
             OutcomeWriter writer,
             Waiters waiters,
             QuestionDispatcher dispatcher) {
@@ -140,9 +138,9 @@ final class OutcomeBatch implements AnswerListener, SealedAnswerSource.Listener 
                 if (TokenSearcher.isSearchTag(tag)) {
                     dispatcher.searcher.handleOutcome(tag, failureReasons.get(index));
                 } else {
-                    questions.selectSlot(tag);
-                    lock.lockCache(questions.getOwner().cache());
-                    writer.writeFailure(failureReasons.get(index));
+                    OpenQuestion question = questions.getSlot(tag);
+                    lock.lockCache(question.getOwner().getCache());
+                    writer.writeFailure(question, failureReasons.get(index));
                 }
             }
         } finally {
@@ -159,73 +157,80 @@ final class OutcomeBatch implements AnswerListener, SealedAnswerSource.Listener 
         }
         size = 0;
         log.refresh();
-        Directory directory = log.getDirectory();
-        prefetchQuestions(count, directory);
-        long validMask = openAnswers(count, directory);
+        prefetchQuestions(count);
+        long validMask = openAnswers(count);
+        prefetchEnds(count);
         try (CacheLock lock = new CacheLock()) {
             for (int index = 0; index < count; index++) {
-                questions.selectSlot(tags[index]);
-                lock.lockCache(questions.getOwner().cache());
-                writeOutcome(index, (validMask >>> index & 1) != 0);
+                OpenQuestion question = questions.getSlot(tags[index]);
+                Querier querier = question.getOwner();
+                lock.lockCache(querier.getCache());
+                boolean isValid = (validMask >>> index & 1) != 0;
+                if (isValid && question.isLookup()) {
+                    writer.writeSealedAnswer(question, querier, answers, getOpeningOffset(index));
+                } else {
+                    writeOtherOutcome(question, index, isValid);
+                }
             }
         }
         waiters.runStages();
     }
 
-    /** Each loop is one level of dependent loads, so that their cache misses overlap. See {@link LinkBatch}. */
-    private void prefetchQuestions(int count, Directory directory) {
+    /** See {@link org.hopproof.verifier.evaluation.Pipeline} on prefetches. */
+    private void prefetchQuestions(int count) {
         int sum = 0;
         for (int index = 0; index < count; index++) {
-            questions.selectSlot(tags[index]);
-            sum += questions.prefetchSlot();
+            OpenQuestion question = questions.getSlot(tags[index]);
+            sum += question.kind + question.address.getSubject();
         }
-        prefetchSum += sum + questions.prefetchRoots(tags, count, directory);
+        prefetchSum += sum;
+    }
+
+    private void prefetchEnds(int count) {
+        int sum = 0;
         for (int index = 0; index < count; index++) {
-            questions.selectSlot(tags[index]);
-            questions.addLink(links);
+            OpenQuestion question = questions.getSlot(tags[index]);
+            sum += question.getOwner().getCache().prefetchEnd(question.end);
         }
-        links.prefetchSenders();
-        links.clear();
+        prefetchSum += sum;
     }
 
     /** Decrypts the sealed answers, and returns a bit for each answer that matches the root of its prover's current epoch. */
-    private long openAnswers(int count, Directory directory) {
+    private long openAnswers(int count) {
         for (int index = 0; index < count; index++) {
-            questions.selectSlot(tags[index]);
-            if (openingLengths[index] <= MALFORMED || !questions.isCurrent(directory)) {
+            OpenQuestion question = questions.getSlot(tags[index]);
+            if (openingLengths[index] <= MALFORMED || !question.isCurrent(log)) {
                 batch.addRejectedAnswer();
-            } else if (questions.isLookup()) {
+            } else if (question.isLookup()) {
                 batch.addSealedAnswer(
-                        questions.locateLeaf(directory),
+                        question.address,
                         TokenKind.LINK,
-                        questions.getLong(OpenQuestions.FIRST_HALF),
-                        questions.getLong(OpenQuestions.SECOND_HALF),
+                        question.firstHalf,
+                        question.secondHalf,
                         answers,
                         getOpeningOffset(index),
                         openingLengths[index]);
             } else {
                 batch.addLiveAnswer(
-                        questions.locateLeaf(directory), answers, getOpeningOffset(index), openingLengths[index]);
+                        question.address, answers, getOpeningOffset(index), openingLengths[index]);
             }
         }
         return batch.openAnswers();
     }
 
-    private void writeOutcome(int index, boolean isValid) {
+    private void writeOtherOutcome(OpenQuestion question, int index, boolean isValid) {
         int openingLength = openingLengths[index];
-        if (isValid && questions.isLookup()) {
-            writer.writeSealedAnswer(answers, getOpeningOffset(index));
-        } else if (isValid) {
-            writer.writeLiveAnswer(answerTokens[index], answers, getOpeningOffset(index));
+        if (isValid) {
+            writer.writeLiveAnswer(question, answerTokens[index], answers, getOpeningOffset(index));
         } else if (openingLength == TIMED_OUT) {
-            writer.writeTimeout();
-        } else if (questions.isLookup()) {
-            if (openingLength >= MALFORMED && questions.isCurrent(log.getDirectory())) {
+            writer.writeTimeout(question);
+        } else if (question.isLookup()) {
+            if (openingLength >= MALFORMED && question.isCurrent(log)) {
                 dispatcher.reportInvalidAnswer();
             }
-            writer.writeMiss(openingLength == AWAITED);
+            writer.writeMiss(question, openingLength == AWAITED);
         } else {
-            writer.writeFailure(Reason.BAD_PROOF);
+            writer.writeFailure(question, Reason.BAD_PROOF);
         }
     }
 }

@@ -2,7 +2,6 @@ package org.hopproof.verifier.fetch;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
-import java.util.function.IntPredicate;
 import org.hopproof.core.commitment.PeerClaimOpener;
 import org.hopproof.core.proof.LeafAddress;
 import org.hopproof.core.proof.PeerLocks;
@@ -16,23 +15,28 @@ import org.hopproof.verifier.cache.LinkEnd;
 import org.hopproof.verifier.cache.UnpairedClaims;
 
 /**
- * Ends the selected question of {@link OpenQuestions}: writes its outcome to the querier's cache, and wakes the paths
+ * Ends a question: writes its outcome to the querier's cache, and wakes the paths
  * that wait for its end. Nothing else writes an answer. The outcome of a superseded epoch only wakes them, and they ask
  * again. The caller holds the cache's lock. Confined to one event loop.
  */
 final class OutcomeWriter {
+    @FunctionalInterface
+    interface Repeater {
+        /** Sends {@code question} to {@code end} again, without link tokens, and returns whether it could. */
+        boolean repeatQuestion(OpenQuestion question, int end);
+    }
+
     private final LogReader log;
-    private final OpenQuestions questions;
+    private final SlotTable<OpenQuestion, Querier> questions;
     private final FetchCounters counters;
     private final Waiters waiters;
-    private final IntPredicate repeater;
+    private final Repeater repeater;
     private final PeerLocks peerLocks = new PeerLocks();
     private final PeerClaimOpener claimOpener = new PeerClaimOpener();
     private final LongArrayList removedWaiters = new LongArrayList();
 
-    /** {@code repeater} sends the selected question to an end again, without link tokens, and returns whether it could. */
     OutcomeWriter(
-            LogReader log, OpenQuestions questions, FetchCounters counters, Waiters waiters, IntPredicate repeater) {
+            LogReader log, SlotTable<OpenQuestion, Querier> questions, FetchCounters counters, Waiters waiters, Repeater repeater) {
         this.log = log;
         this.questions = questions;
         this.counters = counters;
@@ -41,129 +45,145 @@ final class OutcomeWriter {
     }
 
     /** The proof at {@code offset} is verified, and with it a peer key that it has. */
-    void writeSealedAnswer(byte[] bytes, int offset) {
-        AnswerCache cache = questions.getOwner().cache();
-        int end = closeQuestion(cache);
+    void writeSealedAnswer(OpenQuestion question, Querier querier, byte[] bytes, int offset) {
         Answer answer = Proofs.isProvider(bytes, offset)
                 ? Answer.PROVIDER
                 : Proofs.hasPeerKey(bytes, offset) ? Answer.PEER : Answer.NOT_PROVIDER;
+        int outcome = answer == Answer.PROVIDER ? Waiters.PROVIDER : answer == Answer.PEER ? Waiters.PEER : Waiters.CHANGED;
+        long word = LinkEnd.create(question.proverIndex, question.epoch, answer) | LinkEnd.UNSEALED;
+        if (question.isOfNewLink
+                && querier.getEvidence() == null
+                && querier.getCache().completeNewLink(question.prover, question.subject, question.end, word)) {
+            counters.openLookupCount--;
+            counters.verifiedAnswerCount++;
+            waiters.wakeWaiter(question.waiter, outcome, question.epoch);
+            questions.freeSlot(question, querier);
+        } else {
+            mergeSealedAnswer(question, answer, outcome, bytes, offset);
+        }
+    }
+
+    private void mergeSealedAnswer(OpenQuestion question, Answer answer, int outcome, byte[] bytes, int offset) {
+        AnswerCache cache = question.getOwner().getCache();
+        int end = closeQuestion(question, cache);
         // Another event loop may have written the answer of a later epoch.
         if (end != AnswerCache.NO_END
-                && LinkEnd.getEpoch(cache.getWord(end)) <= questions.getInt(OpenQuestions.EPOCH)) {
+                && LinkEnd.getEpoch(cache.getWord(end)) <= question.epoch) {
             Answer cachedAnswer = getAnswer(cache, end);
             if (cachedAnswer == Answer.NONE || (cachedAnswer == Answer.NOT_PROVIDER && answer == Answer.PEER)) {
-                storeAnswer(cache, end, answer, bytes, offset);
+                storeAnswer(question, cache, end, answer, bytes, offset);
             }
             cache.setWord(end, cache.getWord(end) | LinkEnd.UNSEALED);
             if (cache.getAnswerToken(end) == 0) {
-                cache.setLinkToken(end, questions.getLong(OpenQuestions.FIRST_HALF));
+                cache.setLinkToken(end, question.firstHalf);
             }
         }
-        wakeWaiters(cache, end, answer == Answer.PROVIDER ? Waiters.PROVIDER : Waiters.CHANGED);
+        wakeWaiters(question, cache, end, outcome);
     }
 
     /** The proof at {@code offset} is verified, and the peer fields precede it. */
-    void writeLiveAnswer(long answerToken, byte[] bytes, int offset) {
-        AnswerCache cache = questions.getOwner().cache();
-        int end = closeQuestion(cache);
+    void writeLiveAnswer(OpenQuestion question, long answerToken, byte[] bytes, int offset) {
+        AnswerCache cache = question.getOwner().getCache();
+        int end = closeQuestion(question, cache);
         boolean isProvider = Proofs.isProvider(bytes, offset);
         long unsealedFlag = getAnswer(cache, end) == Answer.NONE ? 0 : cache.getWord(end) & LinkEnd.UNSEALED;
         // A claim that was opened stays open for its epoch.
         Answer answer =
                 isProvider ? Answer.PROVIDER : getAnswer(cache, end) == Answer.PEER ? Answer.PEER : Answer.NOT_PROVIDER;
-        storeAnswer(cache, end, answer, bytes, offset);
+        storeAnswer(question, cache, end, answer, bytes, offset);
         cache.setWord(end, cache.getWord(end) | unsealedFlag);
         cache.setOutcomeMillis(end, log.getNowMillis());
         cache.setAnswerToken(end, answerToken);
-        cache.setTokenHash(end, questions.getInt(OpenQuestions.TOKEN_HASH));
-        boolean hasOtherMember = !questions.isAboutOwnLeaf() && questions.getInt(OpenQuestions.SUBJECT_EPOCH) != 0;
+        cache.setTokenHash(end, question.tokenHash);
+        boolean hasOtherMember = !question.isAboutOwnLeaf() && question.subjectEpoch != 0;
         if (!isProvider && hasOtherMember && getAnswer(cache, end ^ 1) != Answer.PROVIDER) {
-            addClaim(cache, end, bytes, offset - AnswerListener.PEER_FIELDS_LENGTH);
+            addClaim(question, cache, end, bytes, offset - AnswerListener.PEER_FIELDS_LENGTH);
         }
-        wakeWaiters(cache, end, isProvider && !questions.isAboutOwnLeaf() ? Waiters.PROVIDER : Waiters.CHANGED);
+        wakeWaiters(question, cache, end, isProvider && !question.isAboutOwnLeaf() ? Waiters.PROVIDER : Waiters.CHANGED);
     }
 
-    /** While the end has a live question, its paths go on waiting for that, and learn of the miss if it fails. */
-    void writeMiss(boolean isAwaited) {
-        AnswerCache cache = questions.getOwner().cache();
-        int end = closeQuestion(cache);
-        boolean isCurrent = questions.isCurrent(log.getDirectory());
-        boolean keepsWaiters = questions.isPrivateLookup() || (isCurrent && cache.hasFlag(end, AnswerCache.ASKING));
+    /** While the end has a live question, the paths in its list go on waiting for that, and learn of the miss if it fails. */
+    void writeMiss(OpenQuestion question, boolean isAwaited) {
+        AnswerCache cache = question.getOwner().getCache();
+        int end = closeQuestion(question, cache);
+        boolean isCurrent = question.isCurrent(log);
+        boolean keepsWaiters = question.isPrivateLookup() || (isCurrent && cache.hasFlag(end, AnswerCache.ASKING));
         int outcome = !isCurrent ? Waiters.CHANGED : isAwaited ? Waiters.AWAITED : Waiters.MISSED;
-        wakeWaiters(cache, keepsWaiters ? AnswerCache.NO_END : end, outcome);
+        wakeWaiters(question, cache, keepsWaiters ? AnswerCache.NO_END : end, outcome);
     }
 
     /** The lookup's paths look it up again if they have the time. A live question would only add to the relays' load. */
-    void writeTimeout() {
-        AnswerCache cache = questions.getOwner().cache();
-        int end = closeQuestion(cache);
-        wakeWaiters(cache, questions.isPrivateLookup() ? AnswerCache.NO_END : end, Waiters.CHANGED);
+    void writeTimeout(OpenQuestion question) {
+        AnswerCache cache = question.getOwner().getCache();
+        int end = closeQuestion(question, cache);
+        wakeWaiters(question, cache, question.isPrivateLookup() ? AnswerCache.NO_END : end, Waiters.CHANGED);
     }
 
     /** A question whose link tokens were refused is repeated without them, unless such a question is in flight. */
-    void writeFailure(Reason reason) {
-        AnswerCache cache = questions.getOwner().cache();
-        int end = closeQuestion(cache);
-        boolean isCurrent = questions.isCurrent(log.getDirectory());
+    void writeFailure(OpenQuestion question, Reason reason) {
+        AnswerCache cache = question.getOwner().getCache();
+        int end = closeQuestion(question, cache);
+        boolean isCurrent = question.isCurrent(log);
         boolean isRefused = reason == Reason.BUDGET_EXCEEDED;
-        if (isRefused && questions.getInt(OpenQuestions.TOKEN_COUNT) > 0) {
-            questions.setInt(OpenQuestions.TOKEN_COUNT, 0);
+        if (isRefused && question.tokenCount > 0) {
+            question.tokenCount = 0;
             // A remembered link token that was refused is forgotten.
             cache.setAnswerToken(end, cache.getAnswerToken(end));
-            if (isCurrent && !cache.hasFlag(end, AnswerCache.ASKING) && repeater.test(end)) {
-                questions.freeSlot();
+            if (isCurrent && !cache.hasFlag(end, AnswerCache.ASKING) && repeater.repeatQuestion(question, end)) {
+                questions.freeSlot(question, question.getOwner());
                 return;
             }
         }
         // The failure of an old epoch is stored too, so that a silent prover cannot hide it with new epochs.
         if (isCurrent || reason != Reason.BAD_PROOF) {
-            storeFailure(cache, end, isRefused && questions.isAboutOwnLeaf() ? Reason.NO_COMMITMENT : reason);
+            storeFailure(question, cache, end, isRefused && question.isAboutOwnLeaf() ? Reason.NO_COMMITMENT : reason);
         }
-        wakeWaiters(cache, end, isCurrent ? Waiters.MISSED : Waiters.CHANGED);
+        wakeWaiters(question, cache, end, isCurrent ? Waiters.MISSED : Waiters.CHANGED);
     }
 
-    void storeFailure(AnswerCache cache, int end, Reason reason) {
+    void storeFailure(OpenQuestion question, AnswerCache cache, int end, Reason reason) {
         counters.failedQuestionCounts[reason.ordinal()]++;
-        int epoch = questions.getInt(OpenQuestions.EPOCH);
+        int epoch = question.epoch;
         // A lookup may have got the answer of a later epoch meanwhile.
         if (epoch < LinkEnd.getEpoch(cache.getWord(end))) {
             return;
         }
         long word = LinkEnd.addFailure(cache.getWord(end), epoch, reason);
-        word |= questions.getInt(OpenQuestions.TOKEN_COUNT) == 0 ? LinkEnd.FAILED_WITHOUT_TOKEN : 0;
+        word |= question.tokenCount == 0 ? LinkEnd.FAILED_WITHOUT_TOKEN : 0;
         cache.setWord(end, word);
         if (LinkEnd.hasFailedForLackOfToken(word)) {
-            cache.setTokenHash(end, questions.getInt(OpenQuestions.TOKEN_HASH));
+            cache.setTokenHash(end, question.tokenHash);
         }
         cache.setOutcomeMillis(end, log.getNowMillis());
     }
 
     /** Returns the question's end. A private lookup may find its link evicted. */
-    private int closeQuestion(AnswerCache cache) {
-        int end = cache.findEnd(questions.getInt(OpenQuestions.PROVER), questions.getInt(OpenQuestions.SUBJECT));
-        if (!questions.isLookup()) {
+    private int closeQuestion(OpenQuestion question, AnswerCache cache) {
+        int end = cache.findEnd(question.prover, question.subject, question.end);
+        if (!question.isLookup()) {
             counters.openQuestionCount--;
             counters.endedQuestionCount++;
-            cache.setFlags(end, questions.getInt(OpenQuestions.KIND), false);
+            cache.setFlags(end, question.kind, false);
             return end;
         }
         counters.openLookupCount--;
-        if (!questions.isPrivateLookup()) {
+        if (!question.isPrivateLookup()) {
             cache.setFlags(end, AnswerCache.LOOKING_UP, false);
         }
         return end;
     }
 
-    private void wakeWaiters(AnswerCache cache, int end, int outcome) {
-        if (questions.isPrivateLookup()) {
-            waiters.wakeWaiter(questions.getLong(OpenQuestions.WAITER), outcome);
+    private void wakeWaiters(OpenQuestion question, AnswerCache cache, int end, int outcome) {
+        int epoch = question.epoch;
+        if (question.isLookup() && question.waiter != QuestionDispatcher.NO_WAITER) {
+            waiters.wakeWaiter(question.waiter, outcome, epoch);
         }
-        questions.freeSlot();
+        questions.freeSlot(question, question.getOwner());
         if (end != AnswerCache.NO_END) {
             cache.removeWaiters(end, removedWaiters);
         }
         while (!removedWaiters.isEmpty()) {
-            waiters.wakeWaiter(removedWaiters.popLong(), outcome);
+            waiters.wakeWaiter(removedWaiters.popLong(), outcome, epoch);
         }
     }
 
@@ -171,18 +191,18 @@ final class OutcomeWriter {
         return LinkEnd.getCurrentAnswer(cache.getWord(end), log.getDirectory());
     }
 
-    private void storeAnswer(AnswerCache cache, int end, Answer answer, byte[] bytes, int offset) {
-        int prover = questions.getInt(OpenQuestions.PROVER);
-        int subject = questions.getInt(OpenQuestions.SUBJECT);
-        int epoch = questions.getInt(OpenQuestions.EPOCH);
-        cache.setWord(end, LinkEnd.create(questions.getInt(OpenQuestions.PROVER_INDEX), epoch, answer));
+    private void storeAnswer(OpenQuestion question, AnswerCache cache, int end, Answer answer, byte[] bytes, int offset) {
+        int prover = question.prover;
+        int subject = question.subject;
+        int epoch = question.epoch;
+        cache.setWord(end, LinkEnd.create(question.proverIndex, epoch, answer));
         counters.verifiedAnswerCount++;
-        if (answer == Answer.PROVIDER) {
+        if (answer == Answer.PROVIDER && LinkEnd.getAnswerCode(cache.getWord(end ^ 1)) != 0) {
             cache.getClaims().removeClaim(cache.getAsn(end ^ 1), cache.getAsn(end));
         }
-        EvidenceCollector evidence = questions.getOwner().evidence();
+        EvidenceCollector evidence = question.getOwner().getEvidence();
         if (evidence != null) {
-            LeafAddress address = questions.locateLeaf(log.getDirectory());
+            LeafAddress address = question.address;
             byte[] proof = Arrays.copyOfRange(bytes, offset, offset + address.getProofLength());
             byte[] peerKey = Proofs.hasPeerKey(proof, 0) ? peerLocks.removePeerKey(address, proof) : null;
             evidence.addProof(new Evidence(prover, epoch, subject, proof, null));
@@ -192,13 +212,13 @@ final class OutcomeWriter {
         }
     }
 
-    private void addClaim(AnswerCache cache, int end, byte[] bytes, int offset) {
+    private void addClaim(OpenQuestion question, AnswerCache cache, int end, byte[] bytes, int offset) {
         int asn = cache.getAsn(end);
         int otherAsn = cache.getAsn(end ^ 1);
-        int ownEpoch = questions.getInt(OpenQuestions.EPOCH);
-        int otherEpoch = questions.getInt(OpenQuestions.SUBJECT_EPOCH);
+        int ownEpoch = question.epoch;
+        int otherEpoch = question.subjectEpoch;
         UnpairedClaims.Claim claim = new UnpairedClaims.Claim(ownEpoch, otherEpoch);
-        PeerClaimOpener.copyClaim(questions.locateLeaf(log.getDirectory()), bytes, offset, claim.bytes);
+        PeerClaimOpener.copyClaim(question.address, bytes, offset, claim.bytes);
         UnpairedClaims.Claim otherClaim = cache.getClaims().findClaim(otherAsn, otherEpoch, asn, ownEpoch);
         // Another event loop may have written the other end from another view of the log.
         if (otherClaim == null || LinkEnd.getEpoch(cache.getWord(end ^ 1)) != otherEpoch) {
@@ -207,14 +227,14 @@ final class OutcomeWriter {
         }
         cache.getClaims().removeClaim(otherAsn, asn);
         boolean isFirst = (end & 1) == 0;
-        openClaims(cache, end & ~1, (isFirst ? claim : otherClaim).bytes, (isFirst ? otherClaim : claim).bytes);
+        openClaims(question, cache, end & ~1, (isFirst ? claim : otherClaim).bytes, (isFirst ? otherClaim : claim).bytes);
     }
 
-    private void openClaims(AnswerCache cache, int firstEnd, byte[] firstClaim, byte[] secondClaim) {
+    private void openClaims(OpenQuestion question, AnswerCache cache, int firstEnd, byte[] firstClaim, byte[] secondClaim) {
         int opened =
                 claimOpener.openClaims(cache.getAsn(firstEnd), firstClaim, cache.getAsn(firstEnd + 1), secondClaim);
         int flags = LinkEnd.PAIRED | (opened == PeerClaimOpener.WITHHELD ? LinkEnd.WITHHELD : 0);
-        EvidenceCollector evidence = questions.getOwner().evidence();
+        EvidenceCollector evidence = question.getOwner().getEvidence();
         for (int side = 0; side < 2; side++) {
             int end = firstEnd + side;
             long word = cache.getWord(end) & ~LinkEnd.WITHHELD;

@@ -20,8 +20,8 @@ import org.hopproof.verifier.cache.LinkEnd;
  * caller holds the lock of the querier's cache, except in {@link #sendLookups}. Confined to that event loop.
  */
 public final class QuestionDispatcher {
-    /** In place of the waiter of a lookup: the lookup is that of its end, which is {@link AnswerCache#LOOKING_UP}. */
-    public static final long SHARED = 0;
+    /** In place of the waiter of a lookup whose path is already in its end's list. */
+    public static final long NO_WAITER = 0;
 
     /** Bounds the memory of the questions in flight, whatever the transport accepts. */
     private static final int MAX_QUESTION_COUNT = 1 << 16;
@@ -31,7 +31,7 @@ public final class QuestionDispatcher {
     public final FetchCounters counters = new FetchCounters();
     public final TokenSearcher searcher;
     private final LogReader log;
-    private final OpenQuestions questions = new OpenQuestions();
+    private final SlotTable<OpenQuestion, Querier> questions = new SlotTable<>(OpenQuestion::new);
     private final OutcomeWriter writer;
     private final QuestionSender sender;
     private final SealedAnswerSource source;
@@ -39,10 +39,6 @@ public final class QuestionDispatcher {
     private final IntArrayList unsentLookups = new IntArrayList();
     private final LookupIdBatch idBatch = new LookupIdBatch(LaneSelector.Mode.AUTOMATIC);
     private final byte[] ids = new byte[LookupIdBatch.CAPACITY * LookupIdBatch.ID_LENGTH];
-    private final int[] proofLengths = new int[LookupIdBatch.CAPACITY];
-
-    @SuppressWarnings("UnusedVariable")
-    private int prefetchSum;
 
     public QuestionDispatcher(LogReader log, AnswerSources sources, Waiters waiters) {
         this.log = log;
@@ -55,14 +51,23 @@ public final class QuestionDispatcher {
 
     /** Sets the fields of {@code question} that do not depend on tokens. */
     static void describeQuestion(Question question, Querier querier, int end, Directory directory) {
-        AnswerCache cache = querier.cache();
-        question.querier = querier.asn();
+        AnswerCache cache = querier.getCache();
+        question.querier = querier.getAsn();
         question.prover = cache.getAsn(end);
         question.subject = cache.getAsn(end ^ 1);
         int proverIndex = LinkEnd.getIndex(cache.getWord(end));
         question.proverEpoch = directory.getEpoch(proverIndex);
         question.rootPrefix = Question.getRootPrefix(directory.getRoot(proverIndex));
         question.subjectEpoch = directory.getEpoch(LinkEnd.getIndex(cache.getWord(end ^ 1)));
+    }
+
+    /** See {@link SlotTable#retainOwner}. */
+    public void retainQuerier(Querier querier) {
+        questions.retainOwner(querier);
+    }
+
+    public void releaseQuerier(Querier querier) {
+        questions.releaseOwner(querier);
     }
 
     public boolean isFull() {
@@ -88,27 +93,69 @@ public final class QuestionDispatcher {
         return index < directory.getSize() ? sender.getRoundTripMillis(directory, index) : 0;
     }
 
-    /** Queues the lookup of the sealed answer of {@code end} for {@link #sendLookups}. Its miss reaches only {@code waiter}, unless that is {@link #SHARED}. */
-    public void addLookup(Querier querier, int end, long firstHalf, long secondHalf, long waiter) {
-        questions.addQuestion(querier, end, AnswerCache.LOOKING_UP, 0, log.getDirectory());
-        questions.setLong(OpenQuestions.WAITER, waiter);
-        questions.setLong(OpenQuestions.FIRST_HALF, firstHalf);
-        questions.setLong(OpenQuestions.SECOND_HALF, secondHalf);
-        unsentLookups.add(questions.getSlot());
+    /**
+     * Queues the lookup of the sealed answer of {@code end} for {@link #sendLookups}. Its outcome reaches {@code waiter}. It
+     * becomes the end's shared lookup, with {@code hash}, unless there is one; its miss then reaches no other waiter.
+     */
+    public void addLookup(Querier querier, int end, long firstHalf, long secondHalf, int hash, long waiter) {
+        AnswerCache cache = querier.getCache();
+        OpenQuestion lookup = addQuestion(querier, end);
+        lookup.isOfNewLink = false;
+        lookup.isShared = !cache.hasFlag(end, AnswerCache.LOOKING_UP);
+        if (lookup.isShared) {
+            cache.startLookup(end, hash);
+        }
+        queueLookup(lookup, firstHalf, secondHalf, waiter);
+    }
+
+    /** Like {@link #addLookup}, for the {@code end} that {@link AnswerCache#addLinkWithLookup} has returned. */
+    public void addFirstLookup(
+            Querier querier,
+            int end,
+            int prover,
+            int proverIndex,
+            int subject,
+            int subjectIndex,
+            long firstHalf,
+            long secondHalf,
+            long waiter) {
+        OpenQuestion lookup = questions.allocateSlot(querier);
+        lookup.setEnd(prover, proverIndex, subject, subjectIndex, end, log);
+        lookup.isOfNewLink = true;
+        lookup.isShared = true;
+        queueLookup(lookup, firstHalf, secondHalf, waiter);
+    }
+
+    private OpenQuestion addQuestion(Querier querier, int end) {
+        AnswerCache cache = querier.getCache();
+        OpenQuestion added = questions.allocateSlot(querier);
+        added.setEnd(
+                cache.getAsn(end),
+                LinkEnd.getIndex(cache.getWord(end)),
+                cache.getAsn(end ^ 1),
+                LinkEnd.getIndex(cache.getWord(end ^ 1)),
+                end,
+                log);
+        return added;
+    }
+
+    private void queueLookup(OpenQuestion lookup, long firstHalf, long secondHalf, long waiter) {
+        lookup.kind = AnswerCache.LOOKING_UP;
+        lookup.firstHalf = firstHalf;
+        lookup.secondHalf = secondHalf;
+        lookup.waiter = waiter;
+        unsentLookups.add(lookup.index);
         counters.openLookupCount++;
     }
 
     /** Sends the queued lookups. One that no relay takes is a miss at once. The log must not have been refreshed since. */
     public void sendLookups() {
-        Directory directory = log.getDirectory();
         int count = unsentLookups.size();
-        prefetchSum += questions.prefetchRoots(unsentLookups.elements(), count, directory);
         for (int first = 0; first < count; first += LookupIdBatch.CAPACITY) {
             int batchSize = Math.min(LookupIdBatch.CAPACITY, count - first);
-            deriveIds(first, batchSize, directory);
+            deriveIds(first, batchSize);
             for (int index = 0; index < batchSize; index++) {
-                questions.selectSlot(unsentLookups.getInt(first + index));
-                sendLookup(index);
+                sendLookup(questions.getSlot(unsentLookups.getInt(first + index)), index);
             }
         }
         unsentLookups.clear();
@@ -120,7 +167,7 @@ public final class QuestionDispatcher {
      */
     public Reason sendQuestion(Querier querier, int end, long[] tokens, int tokenCount, int tokenHash) {
         Directory directory = log.getDirectory();
-        AnswerCache cache = querier.cache();
+        AnswerCache cache = querier.getCache();
         describeQuestion(question, querier, end, directory);
         question.answerToken = cache.getAnswerToken(end);
         question.requiresToken = tokenCount > 0;
@@ -128,11 +175,13 @@ public final class QuestionDispatcher {
             question.linkTokens[index] = index < tokenCount ? tokens[index] : 0;
         }
         int kind = tokenCount > 0 ? AnswerCache.ASKING_WITH_TOKEN : AnswerCache.ASKING_WITHOUT_TOKEN;
-        questions.addQuestion(querier, end, kind, tokenHash, directory);
-        questions.setInt(OpenQuestions.SUBJECT_EPOCH, question.subjectEpoch);
-        questions.setInt(OpenQuestions.TOKEN_COUNT, tokenCount);
+        OpenQuestion sent = addQuestion(querier, end);
+        sent.kind = kind;
+        sent.tokenHash = tokenHash;
+        sent.subjectEpoch = question.subjectEpoch;
+        sent.tokenCount = tokenCount;
         Reason failure = sender.sendQuestion(
-                directory, questions.getInt(OpenQuestions.PROVER_INDEX), question, questions.getSlot());
+                directory, sent.proverIndex, question, sent.index);
         if (failure == Reason.NONE) {
             cache.setFlags(end, kind, true);
             cache.getClaims().removeClaim(question.prover, question.subject);
@@ -141,9 +190,9 @@ public final class QuestionDispatcher {
             return failure;
         }
         if (failure == Reason.UNREACHABLE) {
-            writer.storeFailure(cache, end, failure);
+            writer.storeFailure(sent, cache, end, failure);
         }
-        questions.freeSlot();
+        questions.freeSlot(sent, querier);
         return failure;
     }
 
@@ -151,47 +200,35 @@ public final class QuestionDispatcher {
         source.reportInvalidAnswer();
     }
 
-    private void deriveIds(int first, int count, Directory directory) {
+    private void deriveIds(int first, int count) {
         for (int index = 0; index < count; index++) {
-            questions.selectSlot(unsentLookups.getInt(first + index));
-            LeafAddress address = questions.locateLeaf(directory);
-            proofLengths[index] = address.getProofLength();
+            OpenQuestion lookup = questions.getSlot(unsentLookups.getInt(first + index));
             idBatch.addLookup(
-                    address,
-                    TokenKind.LINK,
-                    questions.getLong(OpenQuestions.FIRST_HALF),
-                    questions.getLong(OpenQuestions.SECOND_HALF),
-                    ids,
-                    index * LookupIdBatch.ID_LENGTH);
+                    lookup.address, TokenKind.LINK, lookup.firstHalf, lookup.secondHalf, ids, index * LookupIdBatch.ID_LENGTH);
         }
         idBatch.writeIds();
     }
 
-    /** Sends the selected lookup, which had {@code index} in {@link #deriveIds}. */
-    private void sendLookup(int index) {
+    /** Sends {@code lookup}, which had {@code index} in {@link #deriveIds}. */
+    private void sendLookup(OpenQuestion lookup, int index) {
         int offset = index * LookupIdBatch.ID_LENGTH;
         if (source.requestSealedAnswer(
-                questions.getInt(OpenQuestions.PROVER),
-                questions.getInt(OpenQuestions.EPOCH),
+                lookup.prover,
+                lookup.epoch,
                 (long) Sha256.LONG.get(ids, offset),
                 (long) Sha256.LONG.get(ids, offset + Long.BYTES),
-                proofLengths[index],
-                questions.getSlot())) {
+                lookup.address.getProofLength(),
+                lookup.index)) {
             counters.sentQuestionCount++;
             return;
         }
         try (CacheLock lock = new CacheLock()) {
-            lock.lockCache(questions.getOwner().cache());
-            writer.writeMiss(false);
+            lock.lockCache(lookup.getOwner().getCache());
+            writer.writeMiss(lookup, false);
         }
     }
 
-    /** Repeats the selected question, which stays selected. Returns whether it was sent. */
-    private boolean repeatWithoutTokens(int end) {
-        int slot = questions.getSlot();
-        Reason failure =
-                sendQuestion(questions.getOwner(), end, NO_TOKENS, 0, questions.getInt(OpenQuestions.TOKEN_HASH));
-        questions.selectSlot(slot);
-        return failure == Reason.NONE;
+    private boolean repeatWithoutTokens(OpenQuestion refused, int end) {
+        return sendQuestion(refused.getOwner(), end, NO_TOKENS, 0, refused.tokenHash) == Reason.NONE;
     }
 }

@@ -6,106 +6,92 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Records of a fixed number of ints in one array, each with a reference to its owner. A subclass is a flyweight over the
- * selected record. Slots are numbered from 1, and the one that was freed last is used first. Not thread-safe.
+ * A pool of records, each with an index and an owner. The one that was freed last is used first. Not thread-safe.
+ *
+ * <p>A record is an object because a field costs one instruction, and an element of a shared array seven. It has its
+ * owner's id because under G1 each store of a reference costs a memory fence. An owner has an id while it has records, and
+ * from {@link #retainOwner} to {@link #releaseOwner}.
  */
-public abstract class SlotTable<T> {
-    /** A reset that had to grow the arrays would pause for their collection too. */
-    private static final int INITIAL_CAPACITY = 4_096;
-
-    /** The run of a free slot. It has no owner. */
-    private static final int NO_RUN = 0;
-
-    private final int strideShift;
-    private final IntArrayList freeSlots = new IntArrayList(INITIAL_CAPACITY);
-    private int[] runsBySlot = new int[INITIAL_CAPACITY];
-
-    /**
-     * A run is the records that one owner has allocated in sequence. They share its reference, because under G1 each store of
-     * one costs a memory fence.
-     */
-    private @Nullable Object[] ownersByRun = new Object[INITIAL_CAPACITY];
-
-    private int[] recordCountsByRun = new int[INITIAL_CAPACITY];
-    private final IntArrayList freeRuns = new IntArrayList(INITIAL_CAPACITY);
-    private int endRun = NO_RUN + 1;
-    private int lastRun;
-    private int[] fields;
-    private int endSlot = 1;
-    private int slot;
-    private int offset;
-
-    /** A record has {@code 1 << strideShift} ints. */
-    protected SlotTable(int strideShift) {
-        this.strideShift = strideShift;
-        fields = new int[INITIAL_CAPACITY << strideShift];
+public final class SlotTable<S extends Slot<O>, O extends SlotOwner> {
+    @FunctionalInterface
+    public interface Factory<S extends Slot<O>, O extends SlotOwner> {
+        S createSlot(SlotTable<S, O> table, int index);
     }
 
-    public final void selectSlot(int newSlot) {
-        slot = newSlot;
-        offset = newSlot << strideShift;
-    }
+    private static final int INITIAL_CAPACITY = 64;
 
-    /** Loads the selected record into the core's cache. The caller must keep the result. */
-    public final int prefetchSlot() {
-        return fields[offset] + fields[offset + (1 << strideShift) - 1] + runsBySlot[slot];
-    }
+    /** That of a free record. */
+    private static final int NO_OWNER = 0;
 
-    public final int getSlot() {
-        return slot;
-    }
+    private final Factory<S, O> factory;
+    private final IntArrayList freeOwnerIds = new IntArrayList();
+    private @Nullable SlotOwner[] owners = new SlotOwner[INITIAL_CAPACITY];
+    private int endOwnerId = NO_OWNER + 1;
+    private Slot<?>[] slots = new Slot<?>[INITIAL_CAPACITY];
+    private int[] freeIndexes = new int[INITIAL_CAPACITY];
+    private int freeCount;
+    private int endIndex = 1;
 
-    public final int getUsedCount() {
-        return endSlot - 1 - freeSlots.size();
-    }
-
-    /** Selects a new record, whose fields are undefined. */
-    @SuppressWarnings("ReferenceEquality")
-    protected final void allocateSlot(T owner) {
-        if (freeSlots.isEmpty() && endSlot == runsBySlot.length) {
-            fields = Arrays.copyOf(fields, (2 * endSlot) << strideShift);
-            runsBySlot = Arrays.copyOf(runsBySlot, 2 * endSlot);
-            ownersByRun = Arrays.copyOf(ownersByRun, 2 * endSlot);
-            recordCountsByRun = Arrays.copyOf(recordCountsByRun, 2 * endSlot);
-        }
-        selectSlot(freeSlots.isEmpty() ? endSlot++ : freeSlots.popInt());
-        if (ownersByRun[lastRun] != owner) {
-            lastRun = freeRuns.isEmpty() ? endRun++ : freeRuns.popInt();
-            ownersByRun[lastRun] = owner;
-        }
-        runsBySlot[slot] = lastRun;
-        recordCountsByRun[lastRun]++;
-    }
-
-    public final void freeSlot() {
-        int run = runsBySlot[slot];
-        if (--recordCountsByRun[run] == 0) {
-            ownersByRun[run] = null;
-            freeRuns.add(run);
-        }
-        runsBySlot[slot] = NO_RUN;
-        freeSlots.add(slot);
+    public SlotTable(Factory<S, O> factory) {
+        this.factory = factory;
     }
 
     @SuppressWarnings("unchecked")
-    public final T getOwner() {
-        return (T) Objects.requireNonNull(ownersByRun[runsBySlot[slot]]);
+    public S getSlot(int index) {
+        return (S) slots[index];
     }
 
-    public final int getInt(int field) {
-        return fields[offset + field];
+    public int getUsedCount() {
+        return endIndex - 1 - freeCount;
     }
 
-    public final void setInt(int field, int value) {
-        fields[offset + field] = value;
+    public void retainOwner(O owner) {
+        if (owner.referenceCount++ == 0) {
+            addOwner(owner);
+        }
     }
 
-    public final long getLong(int field) {
-        return (long) getInt(field) << 32 | Integer.toUnsignedLong(getInt(field + 1));
+    public void releaseOwner(O owner) {
+        if (--owner.referenceCount == 0) {
+            owners[owner.ownerId] = null;
+            freeOwnerIds.add(owner.ownerId);
+        }
     }
 
-    public final void setLong(int field, long value) {
-        setInt(field, (int) (value >> 32));
-        setInt(field + 1, (int) value);
+    /** Returns a record with the fields of its last use. */
+    public S allocateSlot(O owner) {
+        S slot = freeCount > 0 ? getSlot(freeIndexes[--freeCount]) : addSlot();
+        retainOwner(owner);
+        slot.ownerId = owner.ownerId;
+        return slot;
+    }
+
+    public void freeSlot(S slot, O owner) {
+        releaseOwner(owner);
+        slot.ownerId = NO_OWNER;
+        freeIndexes[freeCount++] = slot.index;
+    }
+
+    @SuppressWarnings("unchecked")
+    O getOwner(int ownerId) {
+        return (O) Objects.requireNonNull(owners[ownerId]);
+    }
+
+    private void addOwner(O owner) {
+        owner.ownerId = freeOwnerIds.isEmpty() ? endOwnerId++ : freeOwnerIds.popInt();
+        if (owner.ownerId == owners.length) {
+            owners = Arrays.copyOf(owners, 2 * owners.length);
+        }
+        owners[owner.ownerId] = owner;
+    }
+
+    private S addSlot() {
+        if (endIndex == slots.length) {
+            freeIndexes = Arrays.copyOf(freeIndexes, 2 * endIndex);
+            slots = Arrays.copyOf(slots, 2 * endIndex);
+        }
+        S slot = factory.createSlot(this, endIndex);
+        slots[endIndex++] = slot;
+        return slot;
     }
 }

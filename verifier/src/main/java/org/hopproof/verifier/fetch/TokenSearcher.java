@@ -109,7 +109,7 @@ public final class TokenSearcher {
         if (search == null || search.expiryMillis <= log.getNowMillis()) {
             search = new Search(hash, candidates.size());
         }
-        sendCandidates(search, candidates, LinkEnd.getIndex(querier.cache().getWord(end)));
+        sendCandidates(search, candidates, LinkEnd.getIndex(querier.getCache().getWord(end)));
         storeSearch(search);
         return search;
     }
@@ -148,7 +148,7 @@ public final class TokenSearcher {
         finishIfComplete(search);
         if (search.isFinished() || search.inFlightCount == 0) {
             storeSearch(search);
-            search.waiters.forEach(waiter -> waiters.wakeWaiter(waiter, Waiters.CHANGED));
+            search.waiters.forEach(waiter -> waiters.wakeWaiter(waiter, Waiters.CHANGED, 0));
             search.waiters.clear();
             search.waiters.trim();
         }

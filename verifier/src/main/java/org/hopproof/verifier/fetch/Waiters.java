@@ -14,8 +14,15 @@ public interface Waiters {
     /** A lookup was for a bundle that the relay still awaits. */
     int AWAITED = 3;
 
-    /** Reports the outcome for which {@code waiter} has waited. It is called under a cache's lock, and runs no stage. */
-    void wakeWaiter(long waiter, int outcome);
+    /** A sealed answer has the peer key. Like {@link #CHANGED}. */
+    int PEER = 4;
+
+    /**
+     * Reports the outcome for which {@code waiter} has waited. It is called under a cache's lock, and runs no stage.
+     *
+     * @param epoch for {@link #PROVIDER} and {@link #PEER}, that of the verified answer, which is current in the caller's directory
+     */
+    void wakeWaiter(long waiter, int outcome, int epoch);
 
     /** Follows the last {@link #wakeWaiter} of a batch, under no lock. */
     void runStages();

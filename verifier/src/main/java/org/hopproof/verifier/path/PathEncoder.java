@@ -15,7 +15,7 @@ public final class PathEncoder {
     private static final int FOUND_TOKEN = 1;
     private static final int FOUND_AMBIGUOUS = 2;
 
-    /** The header is zero, but for the shape. */
+    /** The header is zero, but for the shape. The citations are undefined. */
     int[] record = new int
             [PathStore.getTokensOffset(NormalizedPath.MAX_LENGTH) + SharedTokens.HOP_SIZE * NormalizedPath.MAX_LENGTH];
 
@@ -31,9 +31,12 @@ public final class PathEncoder {
     public static long hashPath(NormalizedPath path, Update update) {
         int[] communities = update.communities;
         long sum = path.getRole().ordinal();
-        for (int offset = 0; offset < 3 * update.communityCount; offset += 3) {
-            if (getKind(communities, offset) >>> 2 == 0) {
-                sum += SecretHash.addWord(communities[offset], PathStore.readLong(communities, offset + 1));
+        for (int offset = 0, end = 3 * update.communityCount; offset < end; offset += 3) {
+            int low = communities[offset + 2];
+            int network = communities[offset];
+            int high = communities[offset + 1];
+            if (LinkTokens.getMarker(high) >> 2 == LinkTokens.IMPORT_MARKER >> 2) {
+                sum += SecretHash.addWord(network, (long) high << 32 | Integer.toUnsignedLong(low));
             }
         }
         return SecretHash.addWord(SecretHash.addInts(0, path.asns, 0, path.length), sum);
@@ -52,31 +55,20 @@ public final class PathEncoder {
         int length = path.length;
         int offset = PathStore.getTokensOffset(length);
         int endOffset = 3 * update.communityCount;
-        if (offset + endOffset > PathStore.MAX_USUAL_SIZE) {
+        if (offset + endOffset > PathStore.MAX_USUAL_SIZE || (update.communityCount > 0 && !hasFirstAndLastToken(update))) {
             encodeParsedPath(path, update);
             return;
         }
         int[] target = record;
-        int[] asns = path.asns;
-        for (int position = 0; position < length; position++) {
-            target[PathStore.ASNS + position] = asns[position];
-            target[PathStore.ASNS + length + position] = 0;
-        }
-        int[] communities = update.communities;
-        int listedCount = 0;
-        for (int source = 0; source < endOffset; source += 3) {
-            int high = communities[source + 1];
-            int low = communities[source + 2];
-            if (getKind(communities, source) >>> 2 == 0 && LinkTokens.getToken(high, low) != 0) {
-                target[offset] = communities[source];
-                target[offset + 1] = high;
-                target[offset + 2] = low;
-                offset += 3;
-                listedCount++;
-            }
-        }
-        size = offset;
-        target[PathStore.SHAPE] = listedCount << 16 | path.getRole().ordinal() << 8 | length;
+        System.arraycopy(path.asns, 0, target, PathStore.ASNS, length);
+        System.arraycopy(update.communities, 0, target, offset, endOffset);
+        size = offset + endOffset;
+        target[PathStore.SHAPE] = update.communityCount << 16 | path.getRole().ordinal() << 8 | length;
+    }
+
+    /** Other communities would only waste memory in a list. Those of a route that starts and ends with a token are few. */
+    private static boolean hasFirstAndLastToken(Update update) {
+        return (getKind(update.communities, 0) | getKind(update.communities, 3 * update.communityCount - 3)) >>> 2 == 0;
     }
 
     /** Like {@link #encodePath}, in the form that {@link #shareTokens} needs. */

@@ -1,6 +1,5 @@
 package org.hopproof.verifier.path;
 
-import org.hopproof.core.verdict.Answer;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
 import java.util.Objects;
@@ -9,8 +8,7 @@ import org.hopproof.core.path.NormalizedPath;
 import org.hopproof.core.path.Role;
 import org.hopproof.core.path.Update;
 import org.hopproof.core.verdict.Result;
-import org.hopproof.verifier.cache.AnswerCache;
-import org.hopproof.verifier.cache.LinkBatch;
+import org.hopproof.verifier.cache.HopCodes;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * has one of three forms:
  *
  * <ul>
- *   <li><i>Listed:</i> only the list, with every token as it was received. A hop's tokens are parsed when it is asked.
+ *   <li><i>Listed:</i> only the list, with the communities as they were received. A hop's tokens are parsed when it is asked.
  *   <li><i>Parsed:</i> the four token halves of each hop. If one is ambiguous, the list has the first halves.
  *   <li><i>Shared:</i> an id of {@link SharedTokens} for each hop.
  * </ul>
@@ -51,12 +49,10 @@ public class PathStore {
     /** The size of a listed path of 9 ASNs with all of its tokens, and above that of a parsed one of 13. */
     static final int MAX_USUAL_SIZE = 132;
 
-    // A citation word has the network's epoch (16 bits), the code of the hop that it sends (8), and 4 flags for each
-    // end
-    // of that hop.
-    private static final int EPOCH_SHIFT = 16;
-    private static final int HOP_CODE_SHIFT = 8;
-    private static final int END_FLAGS_MASK = 0xFF;
+    /** A citation word has the network's epoch, above the code of the hop that it sends. */
+    private static final int EPOCH_SHIFT = 8;
+
+    private static final int HOP_CODE_MASK = (1 << EPOCH_SHIFT) - 1;
 
     private static final int INTS_PER_LINE = 16;
     private static final int PAGE_SHIFT = 11;
@@ -66,11 +62,6 @@ public class PathStore {
 
     private static final int[] NO_RECORDS = {};
     private static final Role[] ROLES = Role.values();
-
-    /** The code of a hop whose only answer is provider: from its sender, and from its receiver. */
-    private static final int[] PROVIDER_HOP_CODES = {
-        HopCodes.getCode(Answer.PROVIDER.ordinal()), HopCodes.getCode(Answer.PROVIDER.ordinal() << 2)
-    };
 
     /** Each holds the whole of the records that start in its range of ids. */
     private int[][] pages = {NO_RECORDS};
@@ -170,8 +161,14 @@ public class PathStore {
         path.copyAsns(page, getOffset(id) + ASNS, shape & 0xFF);
     }
 
-    public final void addLinks(int id, AnswerCache cache, LinkBatch links) {
-        links.addPath(cache, getPage(id), getOffset(id) + ASNS, getLength(id) - 1);
+    /** Returns the array that has the record. */
+    public final int[] getPage(int id) {
+        return pages[id >> PAGE_SHIFT];
+    }
+
+    /** Returns the position of a record's first ASN in its {@link #getPage}. */
+    public static int getAsnsOffset(int id) {
+        return getOffset(id) + ASNS;
     }
 
     /** Returns whether the record has the role and the ASNs of {@code path}. */
@@ -238,18 +235,20 @@ public class PathStore {
         halves[2] = 0;
         halves[3] = 0;
         for (int offset = start, end = start + 3 * count; offset < end; offset += 3) {
-            int kind = PathEncoder.getKind(page, offset);
-            int senderMask = -(kind & 1);
-            if (page[offset] == ((sender & senderMask) | (receiver & ~senderMask))) {
-                int index = 2 * (~kind & 1) + (kind >> 1);
-                halves[index] = addCandidate(halves[index], LinkTokens.getToken(page[offset + 1], page[offset + 2]));
+            int network = page[offset];
+            if (network == sender || network == receiver) {
+                int kind = PathEncoder.getKind(page, offset);
+                if ((kind & 1) == (network == sender ? 1 : 0) && kind >>> 2 == 0) {
+                    int index = 2 * (~kind & 1) + (kind >> 1);
+                    halves[index] = addCandidate(halves[index], LinkTokens.getToken(page[offset + 1], page[offset + 2]));
+                }
             }
         }
     }
 
-    /** Returns what {@code half} becomes with a further candidate. */
+    /** Returns what {@code half} becomes with a further candidate, which may be 0 for none. */
     static long addCandidate(long half, long candidate) {
-        return half == 0 || half == candidate ? candidate : AMBIGUOUS;
+        return half == 0 || half == candidate || candidate == 0 ? half | candidate : AMBIGUOUS;
     }
 
     /** Adds every candidate for the first half of an end's token to {@code candidates}. */
@@ -264,7 +263,8 @@ public class PathStore {
             int endOffset = getOffset(id) + getUsedSize(shape);
             for (int offset = endOffset - 3 * (shape >>> 16); offset < endOffset; offset += 3) {
                 if (page[offset] == network
-                        && LinkTokens.getMarker(page[offset + 1]) == LinkTokens.EXPORT_MARKER - (endIndex & 1)) {
+                        && LinkTokens.getMarker(page[offset + 1]) == LinkTokens.EXPORT_MARKER - (endIndex & 1)
+                        && LinkTokens.getToken(page[offset + 1], page[offset + 2]) != 0) {
                     candidates.add(LinkTokens.getToken(page[offset + 1], page[offset + 2]));
                 }
             }
@@ -289,39 +289,24 @@ public class PathStore {
         }
     }
 
-    public final int getEndFlags(int id, int endIndex) {
-        return readField(id, ASNS + getLength(id) + (endIndex >> 1)) >> (4 * (endIndex & 1)) & 15;
-    }
-
-    public final void setEndFlags(int id, int endIndex, int flags) {
-        int[] page = getPage(id);
-        int offset = getOffset(id) + ASNS + getLength(id) + (endIndex >> 1);
-        int shift = 4 * (endIndex & 1);
-        page[offset] = (page[offset] & ~(15 << shift)) | flags << shift;
-    }
-
-    /** Clears the flags of every end, except {@code flags}. */
-    public final void retainEndFlags(int id, int flags) {
-        int[] page = getPage(id);
-        int length = page[getOffset(id) + SHAPE] & 0xFF;
-        for (int offset = getOffset(id) + ASNS + length, end = offset + length; offset < end; offset++) {
-            page[offset] &= ~END_FLAGS_MASK | flags * 0x11;
-        }
-    }
-
     /**
-     * Adds the answer provider of the end at {@code endIndex} to the hops of {@link #storeCitations}. Returns false, and
-     * changes nothing, if its hop has an answer already or {@code epoch} is too large.
+     * Adds the {@code answer} of the end at {@code endIndex} to the hops of {@link #storeCitations}, if it proves a hop that
+     * was unproven. Otherwise, or if {@code epoch} is too large, it returns false and changes nothing.
      */
-    public final boolean citeProvider(int id, int endIndex, int epoch) {
+    public final boolean citeAnswer(int id, int endIndex, int answer, int epoch) {
         int[] page = getPage(id);
         int offset = getOffset(id) + ASNS + (page[getOffset(id) + SHAPE] & 0xFF) + (endIndex >> 1);
-        if ((page[offset] >> HOP_CODE_SHIFT & 0xFF) != 0 || epoch >>> EPOCH_SHIFT != 0) {
+        int side = endIndex & 1;
+        int word = page[offset];
+        int code = HopCodes.getCode(word | answer << (2 * side));
+        if (!HopCodes.isUnproven(word & HOP_CODE_MASK)
+                || HopCodes.getAnswer(word, side) != 0
+                || HopCodes.isUnproven(code)
+                || epoch >>> (Integer.SIZE - EPOCH_SHIFT) != 0) {
             return false;
         }
-        int side = endIndex & 1;
-        page[offset] |= PROVIDER_HOP_CODES[side] << HOP_CODE_SHIFT;
-        page[offset + side] = epoch << EPOCH_SHIFT | (page[offset + side] & (1 << EPOCH_SHIFT) - 1);
+        page[offset] = (word & ~HOP_CODE_MASK) | code;
+        page[offset + side] = epoch << EPOCH_SHIFT | (page[offset + side] & HOP_CODE_MASK);
         return true;
     }
 
@@ -343,13 +328,13 @@ public class PathStore {
             int epoch = receiverEpoch | (epochs[2 * hop] & -(code & 3) >> 31);
             receiverEpoch = epochs[2 * hop + 1] & -(code & 12) >> 31;
             epochBits |= epoch;
-            page[offset + hop] = epoch << EPOCH_SHIFT | code << HOP_CODE_SHIFT | (page[offset + hop] & END_FLAGS_MASK);
+            page[offset + hop] = epoch << EPOCH_SHIFT | code;
         }
         if (result.hopCount < length) {
             epochBits |= receiverEpoch;
             page[offset + length - 1] = receiverEpoch << EPOCH_SHIFT;
         }
-        return epochBits >>> EPOCH_SHIFT == 0;
+        return epochBits >>> (Integer.SIZE - EPOCH_SHIFT) == 0;
     }
 
     /** Resets {@code result} to the hops of {@link #storeCitations}. It sets no verdict. */
@@ -366,14 +351,14 @@ public class PathStore {
         int word = page[offset + length];
         for (int hop = 0; hop < length - 1; hop++) {
             asns[hop] = page[offset + hop];
-            codes[hop] = (byte) (word >> HOP_CODE_SHIFT);
+            codes[hop] = (byte) word;
             epochs[2 * hop] = word >>> EPOCH_SHIFT;
             word = page[offset + length + hop + 1];
             epochs[2 * hop + 1] = word >>> EPOCH_SHIFT;
         }
         asns[length - 1] = page[offset + length - 1];
         asns[length] = ownAsn;
-        codes[length - 1] = (byte) (word >> HOP_CODE_SHIFT);
+        codes[length - 1] = (byte) word;
         epochs[2 * length - 2] = word >>> EPOCH_SHIFT;
         epochs[2 * length - 1] = ownEpoch;
         result.hopCount = (shape >> 8 & 15) == Role.OBSERVER.ordinal() ? length - 1 : length;
@@ -385,7 +370,12 @@ public class PathStore {
     }
 
     public final int getNextId(int id) {
-        return id + roundSize(getUsedSize(readField(id, SHAPE)));
+        return id + getSize(id);
+    }
+
+    /** Returns the ints of a record. */
+    public final int getSize(int id) {
+        return roundSize(getUsedSize(readField(id, SHAPE)));
     }
 
     public long getByteCount() {
@@ -432,10 +422,6 @@ public class PathStore {
     static void writeLong(int[] values, int offset, long value) {
         values[offset] = (int) (value >> 32);
         values[offset + 1] = (int) value;
-    }
-
-    private int[] getPage(int id) {
-        return pages[id >> PAGE_SHIFT];
     }
 
     private static int getOffset(int id) {

@@ -81,21 +81,22 @@ public abstract class PathScan extends PathSource {
     protected void completePath(Evaluation evaluation, Result result) {
         openPathCount--;
         int pathId = (int) store.getKey(evaluation.getPathId());
-        if (!table.paths.hasFlag(pathId, WatchedPaths.FREE) && table.paths.matchesPath(pathId, evaluation.path)) {
-            reportPath(pathId, evaluation, result);
+        store.loadPath(evaluation.getPathId(), path);
+        if (!table.paths.hasFlag(pathId, WatchedPaths.FREE) && table.paths.matchesPath(pathId, path)) {
+            reportPath(pathId, result);
         }
     }
 
     abstract boolean isSelected(int pathId);
 
     /** Receives the result of a selected path that is still in the table. */
-    abstract void reportPath(int pathId, Evaluation evaluation, Result result);
+    abstract void reportPath(int pathId, Result result);
 
-    /** Returns {@code route} of the path of {@code evaluation}, in an update that is reused. */
-    final Update loadRoute(int route, Evaluation evaluation) {
+    /** Returns {@code route} of the path that is being reported, in an update that is reused. */
+    final Update loadRoute(int route) {
         update.clear();
         table.routes.loadPrefix(route, update);
-        evaluation.path.storeUpdate(update);
+        path.storeUpdate(update);
         return update;
     }
 }

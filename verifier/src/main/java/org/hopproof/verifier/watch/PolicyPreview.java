@@ -4,7 +4,6 @@ import org.hopproof.core.path.Update;
 import org.hopproof.core.policy.Policy;
 import org.hopproof.core.verdict.Result;
 import org.hopproof.core.verdict.Verdict;
-import org.hopproof.verifier.evaluation.Evaluation;
 import org.hopproof.verifier.evaluation.OwnPolicy;
 
 /** A dry run on one table: evaluates, under a proposed policy, the paths whose neighbor would change its relation. */
@@ -37,13 +36,13 @@ public final class PolicyPreview extends PathScan {
     }
 
     @Override
-    void reportPath(int pathId, Evaluation evaluation, Result result) {
+    void reportPath(int pathId, Result result) {
         for (int route = table.paths.getFirstRoute(pathId);
                 route != WatchedPaths.NO_ROUTE;
                 route = table.routes.getNext(route)) {
             int code = table.routes.getResultCode(route);
             if (code != ResultCodes.AWAITING && ResultCodes.getVerdict(code) != result.verdict) {
-                listener.onChange(loadRoute(route, evaluation), ResultCodes.getVerdict(code), result.verdict);
+                listener.onChange(loadRoute(route), ResultCodes.getVerdict(code), result.verdict);
             }
         }
     }

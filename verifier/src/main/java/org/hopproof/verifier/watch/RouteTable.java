@@ -135,8 +135,9 @@ public final class RouteTable extends PathSource {
         this.watcher = watcher;
         this.listener = listener;
         holdWindow = new HoldWindow(watcher.log, listener::getHoldMillis);
-        refresher = new RouteRefresher(paths, ownPolicy, querier.cache(), watcher, this::refreshPath);
+        refresher = new RouteRefresher(paths, ownPolicy, querier.getCache(), watcher, this::refreshPath);
         watcher.addTable(this);
+        watcher.pipeline.retainSource(this);
     }
 
     /** Returns whether one of the updates of a queue could be refused at a limit of this table. */
@@ -149,7 +150,7 @@ public final class RouteTable extends PathSource {
         if (isClosed) {
             return;
         }
-        querier.cache().recordUse(watcher.log.getNowMillis());
+        querier.getCache().recordUse(watcher.log.getNowMillis());
         readView(watcher.log);
         for (int index = start; index < end; index++) {
             QueuedUpdate update = updates[index];
@@ -201,13 +202,13 @@ public final class RouteTable extends PathSource {
             int resultCode = paths.getResultCode(pathId);
             Result result = ResultCodes.isLeak(resultCode) ? watcher.storedLeak : watcher.storedValid;
             if (pathId != loadedPathId) {
-                paths.loadCitations(pathId, querier.asn(), own == null ? 0 : own.getEpoch(), result);
+                paths.loadCitations(pathId, querier.getAsn(), own == null ? 0 : own.getEpoch(), result);
                 result.leakProven = ResultCodes.isLeak(resultCode);
                 loadedPathId = pathId;
             }
             routes.setResultCode(route, resultCode);
             if (result.leakProven) {
-                startLeak(route, updates[index].path, result, true);
+                startLeak(route, result, true);
             }
             listener.onRouteResult(routes.getRouteId(route), result, true);
         }
@@ -309,6 +310,7 @@ public final class RouteTable extends PathSource {
     public void close() {
         isClosed = true;
         watcher.removeTable(this);
+        watcher.pipeline.releaseSource(this);
         watcher.watchedRouteCount -= routes.getSize();
         watcher.routeMemory.addUsage(-reportedBytes);
         completeReleases();
@@ -404,7 +406,7 @@ public final class RouteTable extends PathSource {
         long routeId = routes.getRouteId(route);
         if (result.leakProven) {
             lapsedCount -= ResultCodes.isLapsed(oldCode) ? 1 : 0;
-            startLeak(route, evaluation.path, result, !ResultCodes.isLeak(oldCode));
+            startLeak(route, result, !ResultCodes.isLeak(oldCode));
         } else if (result.leakHeld) {
             listener.onLeakHold(routeId);
         } else if (lacksAnswersOfLeak(evaluation, result)) {
@@ -442,10 +444,12 @@ public final class RouteTable extends PathSource {
         boolean hadLapse = paths.hasFlag(pathId, HAS_LAPSE);
         boolean keepsLapse = hadLapse && !result.leakProven && lacksAnswersOfLeak(evaluation, result);
         boolean isSameCode = resultCode == paths.getResultCode(pathId) && !isMixed && hadLapse == keepsLapse;
-        paths.setResult(pathId, resultCode, findPeeringHop(result, evaluation.path.getHopCount()));
+        paths.setResult(pathId, resultCode, findPeeringHop(result, paths.getLength(pathId) - 1));
         paths.setFlags(pathId, DECIDED, result.verdict == Verdict.VALID || result.leakProven);
-        if (result.verdict.isDecided() && !result.hasAspaAnswers) {
-            paths.keepCitations(pathId, result, getViewVersion());
+        if (result.verdict.isDecided()
+                && !result.hasAspaAnswers
+                && (evaluation.hasStoredCitations() || paths.storeCitations(pathId, result))) {
+            paths.keepCitations(pathId, getViewVersion());
         }
         if (!result.leakProven) {
             paths.setFlags(pathId, HAS_LAPSE, keepsLapse);
@@ -455,7 +459,7 @@ public final class RouteTable extends PathSource {
         if (isSameCode && citationHash == paths.getLeak(pathId).citationHash()) {
             return isReportDue ? Change.REQUESTED_REPORTS : Change.NONE;
         }
-        int leakHopHash = LeakSummary.hashLeakHops(result, evaluation.path.getRole());
+        int leakHopHash = LeakSummary.hashLeakHops(result, paths.getRole(pathId));
         boolean hasSameLeakHops = leakHopHash == paths.getLeak(pathId).leakHopHash() && !isMixed;
         paths.setLeak(pathId, new LeakSummary(citationHash, leakHopHash, LeakSummary.findCitedEnds(result)));
         return hasSameLeakHops ? Change.DETAILS : Change.LEAK_HOPS;
@@ -535,9 +539,10 @@ public final class RouteTable extends PathSource {
         return refusal;
     }
 
-    private void startLeak(int route, NormalizedPath path, Result result, boolean isNew) {
+    private void startLeak(int route, Result result, boolean isNew) {
         routes.loadPrefix(route, watcher.leakedRoute);
-        path.storeUpdate(watcher.leakedRoute);
+        paths.loadPath(routes.getPathId(route), watcher.leakedPath);
+        watcher.leakedPath.storeUpdate(watcher.leakedRoute);
         leakCount += isNew ? 1 : 0;
         listener.onLeakStart(routes.getRouteId(route), watcher.leakedRoute, result, isNew);
     }
@@ -566,7 +571,7 @@ public final class RouteTable extends PathSource {
     }
 
     private void submitPath(int pathId, long arrivalMillis, int mode) {
-        paths.setFlags(pathId, EVALUATING, true);
+        paths.startEvaluation(pathId);
         watcher.pipeline.submitPath(this, pathId, arrivalMillis, mode);
     }
 

@@ -2,7 +2,6 @@ package org.hopproof.verifier.watch;
 
 import org.hopproof.core.path.Update;
 import org.hopproof.core.verdict.Result;
-import org.hopproof.verifier.evaluation.Evaluation;
 
 /** Reports the paths of one table that are neither Valid nor Invalid. The table stores no hops, so it evaluates them again. */
 public final class UndecidedScan extends PathScan {
@@ -31,10 +30,10 @@ public final class UndecidedScan extends PathScan {
     }
 
     @Override
-    void reportPath(int pathId, Evaluation evaluation, Result result) {
+    void reportPath(int pathId, Result result) {
         int route = table.paths.getFirstRoute(pathId);
         if (route != WatchedPaths.NO_ROUTE && !result.verdict.isDecided()) {
-            listener.onUndecidedPath(loadRoute(route, evaluation), table.paths.getRouteCount(pathId), result);
+            listener.onUndecidedPath(loadRoute(route), table.paths.getRouteCount(pathId), result);
         }
     }
 }

@@ -2,18 +2,24 @@ package org.hopproof.verifier.watch;
 
 import java.util.Arrays;
 import org.hopproof.core.path.Update;
-import org.hopproof.verifier.cache.LinkBatch;
+import org.hopproof.verifier.evaluation.Pipeline;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Collects the announcements and withdrawals of all sessions on one event loop, so that their tables are read for many at
- * once and the cache misses overlap; see {@link LinkBatch}. They are applied in their order, and no route gets its result
+ * once and the cache misses overlap; see {@link Pipeline}. They are applied in their order, and no route gets its result
  * before the last one, which may replace it. The queue is empty between the tasks of the event loop, to which it is confined.
  */
 public final class UpdateQueue {
-    static final int CAPACITY = LinkBatch.CAPACITY;
+    static final int CAPACITY = Pipeline.BATCH_SIZE;
+
+    /**
+     * Under G1, storing a reference in an old array costs a memory fence, which waits for earlier cache misses. An array that
+     * is replaced after this many batches stays young under load.
+     */
+    private static final int BATCHES_PER_ARRAY = 256;
 
     private static final Logger LOG = LoggerFactory.getLogger(UpdateQueue.class);
 
@@ -45,7 +51,7 @@ public final class UpdateQueue {
     /** Returns why {@code update} is malformed, or null. A malformed update withdraws its route before the call returns. */
     public @Nullable String addAnnouncement(RouteTable table, long routeId, Update update, long arrivalMillis) {
         QueuedUpdate entry = updates[size];
-        String error = entry.path.loadUpdate(update, table.getQuerier().asn());
+        String error = entry.path.loadUpdate(update, table.getQuerier().getAsn());
         if (error != null) {
             addWithdrawal(table, routeId);
             runUpdates();
@@ -153,7 +159,7 @@ public final class UpdateQueue {
 
     private void clear() {
         Arrays.fill(tables, 0, runCount, null);
-        if (++batchCount % LinkBatch.BATCHES_PER_ARRAY == 0) {
+        if (++batchCount % BATCHES_PER_ARRAY == 0) {
             tables = new RouteTable[CAPACITY];
         }
         runCount = 0;

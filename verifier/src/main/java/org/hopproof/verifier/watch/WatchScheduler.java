@@ -1,5 +1,6 @@
 package org.hopproof.verifier.watch;
 
+import org.hopproof.core.path.NormalizedPath;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntCollection;
 import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
@@ -49,6 +50,8 @@ public final class WatchScheduler {
 
     /** Reused for each leak that a table reports. */
     final Update leakedRoute = new Update();
+
+    final NormalizedPath leakedPath = new NormalizedPath();
 
     /** Reused for the results that paths have stored. */
     final Result storedValid = createResult(Verdict.VALID, Reason.NONE);

@@ -256,12 +256,18 @@ final class WatchedPaths extends PathStore {
         resetState(id, (peeringHop + 1) << 24 | resultCode << 16);
     }
 
-    /** Follows {@link #setResult} for a {@code result} that only a change of the view with {@code viewVersion} can change. */
-    void keepCitations(int id, Result result, int viewVersion) {
-        if (storeCitations(id, result)) {
-            setFlags(id, HAS_CITATIONS, true);
-            writeField(id, EXPIRY, viewVersion);
-        }
+    /** An evaluation overwrites the citations. */
+    void startEvaluation(int id) {
+        writeField(id, STATE, (readField(id, STATE) & ~HAS_CITATIONS) | EVALUATING);
+    }
+
+    /**
+     * Follows {@link #setResult}, for a result whose citations are stored, and that only a change of the view with {@code
+     * viewVersion} can change.
+     */
+    void keepCitations(int id, int viewVersion) {
+        setFlags(id, HAS_CITATIONS, true);
+        writeField(id, EXPIRY, viewVersion);
     }
 
     /** Returns whether the last result holds for a further route, and nothing else is due for the path. */

@@ -3,6 +3,7 @@ package org.hopproof.verifier.path;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.hopproof.core.path.LinkTokens.attachToken;
 
+import org.hopproof.core.verdict.Answer;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -73,8 +74,7 @@ public class PathStoreTest {
             assertThat(store.getKey(id)).isEqualTo(seed);
             assertThat(store.matchesPath(id, path)).isTrue();
             for (int endIndex = 0; endIndex < 2 * path.getHopCount(); endIndex++) {
-                assertThat(store.getEndFlags(id, endIndex)).isZero();
-                store.setEndFlags(id, endIndex, 15);
+                store.citeAnswer(id, endIndex, Answer.PROVIDER.ordinal(), 0xFF_FFFF);
                 assertThat(listCandidates(id, endIndex)).isEqualTo(filterTokens(update, endIndex, 0));
                 long[] secondHalves = filterTokens(update, endIndex, 1);
                 assertThat(store.getTokenHalf(id, endIndex, 1))
