@@ -7,9 +7,9 @@ import org.hopproof.core.path.Update;
 import org.hopproof.core.verdict.Reason;
 import org.hopproof.core.verdict.Result;
 import org.hopproof.core.verdict.Verdict;
-import org.hopproof.verifier.evaluation.Pipeline;
 import org.hopproof.verifier.evaluation.Evaluation;
 import org.hopproof.verifier.evaluation.PathSource;
+import org.hopproof.verifier.evaluation.Pipeline;
 import org.hopproof.verifier.fetch.EvidenceCollector;
 import org.hopproof.verifier.fetch.LogReader;
 import org.hopproof.verifier.fetch.Querier;
@@ -98,6 +98,18 @@ final class Session implements VerifierSession, RouteTable.Listener {
             target.refuseMalformedRoute(routeId, update, error);
         }
         endCall();
+    }
+
+    @Override
+    public boolean announceAlike(long routeId, long watchedRouteId) {
+        RouteTable target = table;
+        if (target == null || !target.hasPrefixSource()) {
+            return false;
+        }
+        recordArrival();
+        loop.updates.addAlikeAnnouncement(target, routeId, watchedRouteId, arrivalMillis);
+        endCall();
+        return true;
     }
 
     @Override

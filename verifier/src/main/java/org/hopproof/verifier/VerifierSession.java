@@ -22,6 +22,18 @@ public interface VerifierSession {
     void announce(long routeId, Update update);
 
     /**
+     * Like {@link #announce}, for a new route with the role, path and tokens of {@code watchedRouteId}, which is neither
+     * parsed nor looked up. No memory limit refuses it, so the caller must bound such routes. If {@code watchedRouteId} is not
+     * watched after the earlier calls, the route is refused as at that limit.
+     *
+     * @return false, with no effect, if the session has no watched routes or its listener has no {@link
+     *     VerdictListener#getPrefixSource}
+     */
+    default boolean announceAlike(long routeId, long watchedRouteId) {
+        return false;
+    }
+
+    /**
      * Starts a batch of calls for updates that were read at {@code arrivalNanos} on the monotonic clock. Their deadline
      * counts from then, and the time and the log are read once for all. {@link #endBatch} must follow in the same task;
      * until then, a further call sets the arrival of the updates after it.

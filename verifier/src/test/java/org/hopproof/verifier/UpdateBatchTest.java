@@ -13,6 +13,7 @@ import org.hopproof.core.verdict.HopType;
 import org.hopproof.core.verdict.Reason;
 import org.hopproof.core.verdict.Result;
 import org.hopproof.core.verdict.Verdict;
+import org.hopproof.verifier.watch.PrefixSource;
 import org.junit.jupiter.api.Test;
 
 /** Updates that are queued in a batch, and routes that get the stored result of their path. */
@@ -90,6 +91,40 @@ class UpdateBatchTest extends SimulationTestBase {
                         .isEqualTo(results.get(0));
             }
         }
+    }
+
+    @Test
+    void routeGetsThePathThatItsTemplateHasAfterTheEarlierUpdates() {
+        List<String> results = new ArrayList<>();
+        VerifierSession session = verifier.openSession(new VerdictListener() {
+            @Override
+            public void onVerdict(long routeId, Result result) {
+                results.add(routeId + " " + result.verdict);
+            }
+
+            @Override
+            public PrefixSource getPrefixSource() {
+                return (routeId, target) -> {};
+            }
+        });
+        assertThat(session.announceAlike(1, 0)).isFalse();
+
+        session.beginBatch(federation.getMonotonicNanos());
+        session.announce(0, createSealedPath(PEERING_PATH));
+        assertThat(session.announceAlike(1, 0)).isTrue();
+        session.announce(0, createSealedPath(LEAKED_PATH));
+        session.announceAlike(2, 0);
+        session.announceAlike(3, 0);
+        session.withdraw(0);
+        session.announceAlike(4, 0);
+        session.endBatch();
+        waitUntil(200, () -> results.size() == 4);
+        session.announceAlike(5, 1);
+        session.announceAlike(6, 3);
+
+        assertThat(results)
+                .containsExactlyInAnyOrder("1 VALID", "2 INVALID", "3 INVALID", "4 REFUSED", "5 VALID", "6 INVALID");
+        assertThat(federation.group.getStatistics(0).leakingRoutes()).isEqualTo(3);
     }
 
     @Test

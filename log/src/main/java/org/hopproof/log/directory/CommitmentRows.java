@@ -1,8 +1,5 @@
 package org.hopproof.log.directory;
 
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
-import java.nio.ByteOrder;
 import java.util.Arrays;
 import org.hopproof.core.proof.LeafAddress;
 import org.hopproof.core.proof.TreeShape;
@@ -35,7 +32,7 @@ final class CommitmentRows {
         if (changedIndexes.length == 0) {
             return this;
         }
-        long[][] copy = Arrays.copyOf(pages, (networks.length - 1 >> PAGE_SHIFT) + 1);
+        long[][] copy = Arrays.copyOf(pages, ((networks.length - 1) >> PAGE_SHIFT) + 1);
         for (int index : changedIndexes) {
             int pageIndex = index >> PAGE_SHIFT;
             if (copy[pageIndex] == null) {
@@ -52,7 +49,8 @@ final class CommitmentRows {
         int epoch = network.getUsableEpoch();
         LeafAddress.copyRoot(Arrays.copyOf(network.root(), NetworkRecord.ROOT_LENGTH), page, offset + ROOT);
         page[offset + ASN_AND_EPOCH] = (long) network.asn() << 32 | Integer.toUnsignedLong(epoch);
-        page[offset + SHAPE_AND_LEAF_COUNT] = (long) network.shapeNumber() << 32 | (epoch == 0 ? 0 : network.leafCount());
+        page[offset + SHAPE_AND_LEAF_COUNT] =
+                (long) network.shapeNumber() << 32 | (epoch == 0 ? 0 : network.leafCount());
     }
 
     /** Returns 0 for a network without a current epoch. */
@@ -74,7 +72,12 @@ final class CommitmentRows {
         return shape == null
                 ? address.clearSubject()
                 : address.setTree(
-                                (int) (asnAndEpoch >> 32), (int) asnAndEpoch, shape, (int) shapeAndLeafCount, page, offset + ROOT)
+                                (int) (asnAndEpoch >> 32),
+                                (int) asnAndEpoch,
+                                shape,
+                                (int) shapeAndLeafCount,
+                                page,
+                                offset + ROOT)
                         .setSubject(subject, subjectIndex);
     }
 

@@ -1,7 +1,5 @@
 package org.hopproof.verifier.cache;
 
-import org.hopproof.log.directory.Directory;
-import org.hopproof.core.verdict.Result;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.lang.invoke.MethodHandles;
@@ -11,6 +9,8 @@ import java.util.concurrent.locks.StampedLock;
 import java.util.function.IntPredicate;
 import org.hopproof.core.crypto.SecretHash;
 import org.hopproof.core.verdict.Answer;
+import org.hopproof.core.verdict.Result;
+import org.hopproof.log.directory.Directory;
 import org.jspecify.annotations.Nullable;
 
 /*

@@ -1,7 +1,7 @@
 package org.hopproof.verifier.cache;
 
-import org.hopproof.core.verdict.HopType;
 import org.hopproof.core.verdict.Answer;
+import org.hopproof.core.verdict.HopType;
 import org.hopproof.core.verdict.Result;
 import org.hopproof.core.verdict.VerdictRules;
 

@@ -1,11 +1,10 @@
 package org.hopproof.verifier.evaluation;
 
-import org.hopproof.verifier.path.PathStore;
-import org.hopproof.core.path.NormalizedPath;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import org.hopproof.core.commitment.PeerClaimOpener;
 import org.hopproof.core.crypto.SecretHash;
+import org.hopproof.core.path.NormalizedPath;
 import org.hopproof.core.verdict.Answer;
 import org.hopproof.core.verdict.Reason;
 import org.hopproof.log.directory.Directory;
@@ -17,6 +16,7 @@ import org.hopproof.verifier.fetch.LogReader;
 import org.hopproof.verifier.fetch.Querier;
 import org.hopproof.verifier.fetch.QuestionDispatcher;
 import org.hopproof.verifier.fetch.TokenSearcher;
+import org.hopproof.verifier.path.PathStore;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -98,18 +98,27 @@ final class AnswerFetcher {
         int subject = evaluator.getEndAsn(endIndex ^ 1);
         int proverIndex = directory.findIndex(prover);
         int subjectIndex = directory.findIndex(subject);
-        if ((proverIndex | subjectIndex) < 0 || !directory.hasLeaf(proverIndex, subjectIndex) || !isSubjectAllowed(endIndex)) {
+        if ((proverIndex | subjectIndex) < 0
+                || !directory.hasLeaf(proverIndex, subjectIndex)
+                || !isSubjectAllowed(endIndex)) {
             return false;
         }
         Querier querier = source.querier;
         int end = querier.getCache()
                 .addLinkWithLookup(
-                        prover, proverIndex, subject, subjectIndex, firstHalf, halves[2 - 2 * side], hashHalves(firstHalf, secondHalf));
+                        prover,
+                        proverIndex,
+                        subject,
+                        subjectIndex,
+                        firstHalf,
+                        halves[2 - 2 * side],
+                        hashHalves(firstHalf, secondHalf));
         if (end == AnswerCache.NO_END) {
             return false;
         }
         long waiter = evaluation.getWaiter(loopIndex, endIndex);
-        dispatcher.addFirstLookup(querier, end, prover, proverIndex, subject, subjectIndex, firstHalf, secondHalf, waiter);
+        dispatcher.addFirstLookup(
+                querier, end, prover, proverIndex, subject, subjectIndex, firstHalf, secondHalf, waiter);
         evaluation.recordWait(endIndex, 0);
         return true;
     }
@@ -147,7 +156,11 @@ final class AnswerFetcher {
 
     /** Returns the {@link LinkEnd} word of the end at {@code endIndex}, or 0 if its link is not cached. */
     long findWord(Evaluation evaluation, int endIndex) {
-        return evaluation.getOwner().querier.getCache().findWord(evaluator.getEndAsn(endIndex), evaluator.getEndAsn(endIndex ^ 1));
+        return evaluation
+                .getOwner()
+                .querier
+                .getCache()
+                .findWord(evaluator.getEndAsn(endIndex), evaluator.getEndAsn(endIndex ^ 1));
     }
 
     /**
@@ -207,7 +220,9 @@ final class AnswerFetcher {
                 && LinkEnd.getCurrentAnswer(cache.getWord(end), log.getDirectory()) == Answer.NOT_PROVIDER;
         // A result without the lookup is not final.
         evaluation.isRetryable |= mayGetPeerKey && !evaluation.mayWait;
-        return mayGetPeerKey && evaluation.mayWait && awaitLookup(evaluation, querier, endIndex, end, firstHalf, secondHalf);
+        return mayGetPeerKey
+                && evaluation.mayWait
+                && awaitLookup(evaluation, querier, endIndex, end, firstHalf, secondHalf);
     }
 
     /** Returns whether a live question to either end of {@code hop} is in flight, for any path. */
@@ -279,11 +294,14 @@ final class AnswerFetcher {
             exclusionEpoch = LinkEnd.getEpoch(word);
             return Reason.NONE;
         }
-        return answer == Answer.NONE ? fetchLiveAnswer(evaluation, querier, endIndex, end, false) : Reason.NO_COMMITMENT;
+        return answer == Answer.NONE
+                ? fetchLiveAnswer(evaluation, querier, endIndex, end, false)
+                : Reason.NO_COMMITMENT;
     }
 
     /** Returns false if the path's lookup has missed. */
-    private boolean awaitLookup(Evaluation evaluation, Querier querier, int endIndex, int end, long firstHalf, long secondHalf) {
+    private boolean awaitLookup(
+            Evaluation evaluation, Querier querier, int endIndex, int end, long firstHalf, long secondHalf) {
         AnswerCache cache = querier.getCache();
         int hash = hashHalves(firstHalf, secondHalf);
         int flags = evaluation.getEndFlags(endIndex);
@@ -316,13 +334,17 @@ final class AnswerFetcher {
         if ((flags & Evaluation.END_WAITING) != 0
                 || cache.hasFlag(end, AnswerCache.ASKING_WITH_TOKEN)
                 || ((flags & Evaluation.END_MISSED) == 0 && cache.hasFlag(end, AnswerCache.LOOKING_UP))) {
-            return evaluation.mayWait ? awaitOutcome(evaluation, cache, endIndex, end) : reportFailure(evaluation, Reason.TIMEOUT);
+            return evaluation.mayWait
+                    ? awaitOutcome(evaluation, cache, endIndex, end)
+                    : reportFailure(evaluation, Reason.TIMEOUT);
         }
         int tokenHash = loadCandidates(evaluation, cache, endIndex, end);
         boolean hasNewTokens = tokenHash != 0 && tokenHash != cache.getTokenHash(end);
         boolean isAsking = cache.hasFlag(end, AnswerCache.ASKING_WITHOUT_TOKEN);
         if (isAsking && !(hasNewTokens && evaluation.mayWait)) {
-            return evaluation.mayWait ? awaitOutcome(evaluation, cache, endIndex, end) : reportFailure(evaluation, Reason.TIMEOUT);
+            return evaluation.mayWait
+                    ? awaitOutcome(evaluation, cache, endIndex, end)
+                    : reportFailure(evaluation, Reason.TIMEOUT);
         }
         if ((flags & Evaluation.END_AWAITED) != 0 && evaluation.isBackground() && mayAwaitBundle(cache.getWord(end))) {
             return reportFailure(evaluation, Reason.TIMEOUT);
@@ -349,7 +371,9 @@ final class AnswerFetcher {
             evaluation.lacksLinkToken |= failure == Reason.BUDGET_EXCEEDED && (tokenHash == 0 || hasNewTokens);
             return reportFailure(evaluation, failure);
         }
-        return evaluation.mayWait ? sendQuestion(evaluation, querier, endIndex, end, tokenHash) : reportFailure(evaluation, Reason.TIMEOUT);
+        return evaluation.mayWait
+                ? sendQuestion(evaluation, querier, endIndex, end, tokenHash)
+                : reportFailure(evaluation, Reason.TIMEOUT);
     }
 
     private Reason sendQuestion(Evaluation evaluation, Querier querier, int endIndex, int end, int tokenHash) {
@@ -360,7 +384,9 @@ final class AnswerFetcher {
             evaluation.isBlocked = true;
             return Reason.NONE;
         }
-        return failure == Reason.NONE ? awaitOutcome(evaluation, querier.getCache(), endIndex, end) : reportFailure(evaluation, failure);
+        return failure == Reason.NONE
+                ? awaitOutcome(evaluation, querier.getCache(), endIndex, end)
+                : reportFailure(evaluation, failure);
     }
 
     private Reason awaitOutcome(Evaluation evaluation, AnswerCache cache, int endIndex, int end) {

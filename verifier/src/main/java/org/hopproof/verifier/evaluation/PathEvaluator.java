@@ -62,7 +62,11 @@ final class PathEvaluator {
         PathStore store = source.store;
         int pathId = evaluation.pathId;
         boolean isFinal = readPath(
-                source, store.getPage(pathId), PathStore.getAsnsOffset(pathId), store.getLength(pathId), store.getRole(pathId));
+                source,
+                store.getPage(pathId),
+                PathStore.getAsnsOffset(pathId),
+                store.getLength(pathId),
+                store.getRole(pathId));
         evaluation.clearFindings();
         evaluation.isRetryable = isUnproven;
         return isFinal;
@@ -110,7 +114,7 @@ final class PathEvaluator {
         evaluation.relationOrdinal = (byte) relationOrdinal;
         // The type of a mutual-transit hop in the gap depends on the answers to come.
         return !hasMutualTransitInGap
-                && source.querier.getEvidence() == null
+                && !source.querier.hasEvidence()
                 && source.store.storeCitations(evaluation.pathId, result);
     }
 
@@ -149,7 +153,7 @@ final class PathEvaluator {
     }
 
     private void attachProofs(PathSource source) {
-        EvidenceCollector evidence = source.querier.getEvidence();
+        EvidenceCollector evidence = source.querier.hasEvidence() ? source.querier.getEvidence() : null;
         if (evidence != null) {
             result.evidence = evidence.getProofs(result);
         }
@@ -158,7 +162,8 @@ final class PathEvaluator {
     /** Cites the own leaf of the end at {@code endIndex}, which answers not_provider for a subject without a leaf. */
     void citeExclusion(int endIndex, int epoch) {
         int hop = endIndex >> 1;
-        result.hopCodes[hop] = HopCodes.getCode(result.hopCodes[hop] | Answer.NOT_PROVIDER.ordinal() << (2 * (endIndex & 1)));
+        result.hopCodes[hop] =
+                HopCodes.getCode(result.hopCodes[hop] | Answer.NOT_PROVIDER.ordinal() << (2 * (endIndex & 1)));
         result.epochs[endIndex] = epoch;
     }
 
@@ -199,7 +204,8 @@ final class PathEvaluator {
         result.asns[hop + 1] = source.querier.getAsn();
         boolean hasLeaf = OwnPolicy.Snapshot.hasLeaf(code);
         // The own leaf says not_provider for a neighbor without a leaf, and cannot hold a peer claim.
-        if (!hasLeaf && (!own.excludesOutsideProviders() || relation == Relation.PROVIDER || relation == Relation.PEER)) {
+        if (!hasLeaf
+                && (!own.excludesOutsideProviders() || relation == Relation.PROVIDER || relation == Relation.PEER)) {
             result.setHop(hop, HopType.UNPROVEN, Answer.NONE, 0, Answer.NONE, 0);
             return relation;
         }
@@ -211,7 +217,7 @@ final class PathEvaluator {
             HopType type = relation == Relation.CUSTOMER || role == Role.CUSTOMER ? HopType.UP : HopType.UNLISTED;
             result.setHop(hop, type, Answer.NONE, 0, Answer.NOT_PROVIDER, own.getEpoch());
         }
-        EvidenceCollector evidence = source.querier.getEvidence();
+        EvidenceCollector evidence = source.querier.hasEvidence() ? source.querier.getEvidence() : null;
         if (evidence != null) {
             evidence.addProof(own.createProof(hasLeaf ? neighbor : source.querier.getAsn(), directory));
         }

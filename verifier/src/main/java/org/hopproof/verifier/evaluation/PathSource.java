@@ -1,10 +1,10 @@
 package org.hopproof.verifier.evaluation;
 
-import org.hopproof.verifier.fetch.SlotOwner;
 import org.hopproof.core.policy.Policy;
 import org.hopproof.core.verdict.Result;
 import org.hopproof.verifier.fetch.LogReader;
 import org.hopproof.verifier.fetch.Querier;
+import org.hopproof.verifier.fetch.SlotOwner;
 import org.hopproof.verifier.path.PathStore;
 import org.jspecify.annotations.Nullable;
 

@@ -1,22 +1,22 @@
 package org.hopproof.verifier.evaluation;
 
-import org.hopproof.core.verdict.Answer;
-import org.hopproof.log.directory.Directory;
-import org.hopproof.verifier.path.PathStore;
-import org.hopproof.verifier.cache.AnswerCache;
-import org.hopproof.verifier.fetch.SlotTable;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.function.Supplier;
 import org.hopproof.core.path.NormalizedPath;
 import org.hopproof.core.policy.AspaRecords;
+import org.hopproof.core.verdict.Answer;
 import org.hopproof.core.verdict.Reason;
 import org.hopproof.core.verdict.Result;
+import org.hopproof.log.directory.Directory;
+import org.hopproof.verifier.cache.AnswerCache;
 import org.hopproof.verifier.cache.CacheLock;
 import org.hopproof.verifier.fetch.AnswerSources;
 import org.hopproof.verifier.fetch.FetchCounters;
 import org.hopproof.verifier.fetch.LogReader;
 import org.hopproof.verifier.fetch.QuestionDispatcher;
+import org.hopproof.verifier.fetch.SlotTable;
 import org.hopproof.verifier.fetch.Waiters;
+import org.hopproof.verifier.path.PathStore;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -103,8 +103,7 @@ public final class Pipeline implements Waiters {
         scheduler =
                 new StepScheduler(sources.eventLoop(), log, evaluations, dispatcher, this::runStages, maxWaitingBytes);
         evaluator = new PathEvaluator(log, aspaSupplier);
-        planner =
-                new QuestionPlanner(evaluator, new AnswerFetcher(loopIndex, log, evaluator, dispatcher), dispatcher);
+        planner = new QuestionPlanner(evaluator, new AnswerFetcher(loopIndex, log, evaluator, dispatcher), dispatcher);
     }
 
     public FetchCounters getCounters() {
@@ -323,7 +322,8 @@ public final class Pipeline implements Waiters {
                 ? ageMillis < LATE_LIMIT_MILLIS || evaluation.hasFlag(Evaluation.MISSED)
                 : ageMillis < TIME_LIMIT_MILLIS;
         evaluation.setFlags(Evaluation.MISSED, false);
-        Reason missingCause = planner.fetchGap(evaluation, source, mayAsk && !evaluation.hasFlag(Evaluation.CACHE_ONLY));
+        Reason missingCause =
+                planner.fetchGap(evaluation, source, mayAsk && !evaluation.hasFlag(Evaluation.CACHE_ONLY));
         if (evaluation.awaitedCount > 0 || evaluation.isBlocked) {
             if (!isLate) {
                 evaluation.setFlags(Evaluation.CITED, evaluator.storeCitations(evaluation, source));

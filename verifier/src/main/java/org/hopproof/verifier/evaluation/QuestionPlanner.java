@@ -1,11 +1,11 @@
 package org.hopproof.verifier.evaluation;
 
-import org.hopproof.verifier.cache.HopCodes;
 import org.hopproof.core.path.NormalizedPath;
 import org.hopproof.core.verdict.Answer;
 import org.hopproof.core.verdict.HopType;
 import org.hopproof.core.verdict.Reason;
 import org.hopproof.core.verdict.Result;
+import org.hopproof.verifier.cache.HopCodes;
 import org.hopproof.verifier.cache.LinkEnd;
 import org.hopproof.verifier.fetch.QuestionDispatcher;
 
@@ -50,8 +50,7 @@ final class QuestionPlanner {
     private boolean hasExclusion;
     private boolean hasRefusal;
 
-    QuestionPlanner(
-            PathEvaluator evaluator, AnswerFetcher fetcher, QuestionDispatcher dispatcher) {
+    QuestionPlanner(PathEvaluator evaluator, AnswerFetcher fetcher, QuestionDispatcher dispatcher) {
         this.dispatcher = dispatcher;
         this.evaluator = evaluator;
         this.fetcher = fetcher;
@@ -78,7 +77,8 @@ final class QuestionPlanner {
         int gapEnd = evaluator.gapEnd;
         boolean trustsGuess = mayWait && !evaluation.hasFlag(Evaluation.HEDGED);
         int roundTripMillis = 0;
-        // The first hop that cannot be on the up-ramp, the last that cannot be on the down-ramp, and the outermost proven ones.
+        // The first hop that cannot be on the up-ramp, the last that cannot be on the down-ramp, and the outermost
+        // proven ones.
         int firstNonUpHop = gapEnd;
         int lastNonDownHop = evaluator.isDownstream ? -1 : gapEnd;
         int firstDownHop = gapEnd;
@@ -119,8 +119,7 @@ final class QuestionPlanner {
     /** Reports the refusals of the last plan that keep the decided path from being a proven leak. */
     void reportRefusals(PathSource source) {
         if (hasRefusal) {
-            evaluator.reportBlockedEnds(
-                    source, endIndex -> getCause(endIndex) == Reason.BUDGET_EXCEEDED);
+            evaluator.reportBlockedEnds(source, endIndex -> getCause(endIndex) == Reason.BUDGET_EXCEEDED);
         }
     }
 
@@ -176,7 +175,9 @@ final class QuestionPlanner {
 
     /** Returns whether an end of a hop that was unproven may yet say provider, in answer to {@link #fetchUnprovenHop}. */
     private boolean mayExtendRamp(Evaluation evaluation, int endIndex) {
-        return isPending(endIndex) && HopCodes.isUnproven(result.hopCodes[endIndex >> 1]) && !isOverdue(evaluation, endIndex);
+        return isPending(endIndex)
+                && HopCodes.isUnproven(result.hopCodes[endIndex >> 1])
+                && !isOverdue(evaluation, endIndex);
     }
 
     /** A blocked end is overdue at once, because its path may be refused before the hedge timer expires. */
@@ -244,7 +245,9 @@ final class QuestionPlanner {
 
     /** {@code word} is one of the two of the last fetch. */
     private int getRoundTripMillis(long word) {
-        return (fetcher.fetchedWord | fetcher.otherWord) == 0 ? 0 : dispatcher.getRoundTripMillis(LinkEnd.getIndex(word));
+        return (fetcher.fetchedWord | fetcher.otherWord) == 0
+                ? 0
+                : dispatcher.getRoundTripMillis(LinkEnd.getIndex(word));
     }
 
     private void fetchIfMissing(Evaluation evaluation, int endIndex) {

@@ -1,12 +1,12 @@
 package org.hopproof.verifier.evaluation;
 
-import org.hopproof.verifier.fetch.SlotTable;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntConsumer;
 import org.hopproof.verifier.fetch.LogReader;
 import org.hopproof.verifier.fetch.QuestionDispatcher;
+import org.hopproof.verifier.fetch.SlotTable;
 
 /**
  * Decides when each evaluation of a {@link Pipeline} has its next step: after an outcome, when the window of the {@link
@@ -202,7 +202,9 @@ public final class StepScheduler {
             evaluation.sendDelayMillis = (int) (log.getNowMillis() - evaluation.arrivalMillis);
         }
         // Only one prover of a blocked path is congested, so the path must not delay the deferred ones.
-        suspendEvaluation(evaluation, Math.min(getHedgeMillis(evaluation), evaluation.isBlocked ? getBackOffMillis(evaluation) : NEVER));
+        suspendEvaluation(
+                evaluation,
+                Math.min(getHedgeMillis(evaluation), evaluation.isBlocked ? getBackOffMillis(evaluation) : NEVER));
     }
 
     /** Follows the end of one wait. {@code mayNeedQuestion} says that the outcome may be the cause of a further question. */
@@ -292,7 +294,7 @@ public final class StepScheduler {
         }
         if (evaluation.chargedBytes == 0) {
             PathSource source = evaluation.getOwner();
-            int bytesPerHop = source.querier.getEvidence() == null ? BYTES_PER_HOP : EVIDENCE_BYTES_PER_HOP;
+            int bytesPerHop = source.querier.hasEvidence() ? EVIDENCE_BYTES_PER_HOP : BYTES_PER_HOP;
             evaluation.chargedBytes = BYTES_PER_PATH
                     + Integer.BYTES * source.store.getSize(evaluation.pathId)
                     + bytesPerHop * source.store.getLength(evaluation.pathId);

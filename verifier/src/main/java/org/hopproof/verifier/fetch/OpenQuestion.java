@@ -68,6 +68,8 @@ final class OpenQuestion extends Slot<Querier> {
         proverIndex = newProverIndex;
         end = newEnd;
         logVersion = log.getVersion();
-        epoch = directory.locateLeaf(newProverIndex, newSubject, subjectIndex, address).getEpoch();
+        epoch = directory
+                .locateLeaf(newProverIndex, newSubject, subjectIndex, address)
+                .getEpoch();
     }
 }

@@ -211,8 +211,7 @@ final class OutcomeBatch implements AnswerListener, SealedAnswerSource.Listener 
                         getOpeningOffset(index),
                         openingLengths[index]);
             } else {
-                batch.addLiveAnswer(
-                        question.address, answers, getOpeningOffset(index), openingLengths[index]);
+                batch.addLiveAnswer(question.address, answers, getOpeningOffset(index), openingLengths[index]);
             }
         }
         return batch.openAnswers();

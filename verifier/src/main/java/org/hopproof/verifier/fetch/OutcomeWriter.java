@@ -36,7 +36,11 @@ final class OutcomeWriter {
     private final LongArrayList removedWaiters = new LongArrayList();
 
     OutcomeWriter(
-            LogReader log, SlotTable<OpenQuestion, Querier> questions, FetchCounters counters, Waiters waiters, Repeater repeater) {
+            LogReader log,
+            SlotTable<OpenQuestion, Querier> questions,
+            FetchCounters counters,
+            Waiters waiters,
+            Repeater repeater) {
         this.log = log;
         this.questions = questions;
         this.counters = counters;
@@ -49,10 +53,11 @@ final class OutcomeWriter {
         Answer answer = Proofs.isProvider(bytes, offset)
                 ? Answer.PROVIDER
                 : Proofs.hasPeerKey(bytes, offset) ? Answer.PEER : Answer.NOT_PROVIDER;
-        int outcome = answer == Answer.PROVIDER ? Waiters.PROVIDER : answer == Answer.PEER ? Waiters.PEER : Waiters.CHANGED;
+        int outcome =
+                answer == Answer.PROVIDER ? Waiters.PROVIDER : answer == Answer.PEER ? Waiters.PEER : Waiters.CHANGED;
         long word = LinkEnd.create(question.proverIndex, question.epoch, answer) | LinkEnd.UNSEALED;
         if (question.isOfNewLink
-                && querier.getEvidence() == null
+                && !querier.hasEvidence()
                 && querier.getCache().completeNewLink(question.prover, question.subject, question.end, word)) {
             counters.openLookupCount--;
             counters.verifiedAnswerCount++;
@@ -67,8 +72,7 @@ final class OutcomeWriter {
         AnswerCache cache = question.getOwner().getCache();
         int end = closeQuestion(question, cache);
         // Another event loop may have written the answer of a later epoch.
-        if (end != AnswerCache.NO_END
-                && LinkEnd.getEpoch(cache.getWord(end)) <= question.epoch) {
+        if (end != AnswerCache.NO_END && LinkEnd.getEpoch(cache.getWord(end)) <= question.epoch) {
             Answer cachedAnswer = getAnswer(cache, end);
             if (cachedAnswer == Answer.NONE || (cachedAnswer == Answer.NOT_PROVIDER && answer == Answer.PEER)) {
                 storeAnswer(question, cache, end, answer, bytes, offset);
@@ -99,7 +103,8 @@ final class OutcomeWriter {
         if (!isProvider && hasOtherMember && getAnswer(cache, end ^ 1) != Answer.PROVIDER) {
             addClaim(question, cache, end, bytes, offset - AnswerListener.PEER_FIELDS_LENGTH);
         }
-        wakeWaiters(question, cache, end, isProvider && !question.isAboutOwnLeaf() ? Waiters.PROVIDER : Waiters.CHANGED);
+        wakeWaiters(
+                question, cache, end, isProvider && !question.isAboutOwnLeaf() ? Waiters.PROVIDER : Waiters.CHANGED);
     }
 
     /** While the end has a live question, the paths in its list go on waiting for that, and learn of the miss if it fails. */
@@ -191,7 +196,8 @@ final class OutcomeWriter {
         return LinkEnd.getCurrentAnswer(cache.getWord(end), log.getDirectory());
     }
 
-    private void storeAnswer(OpenQuestion question, AnswerCache cache, int end, Answer answer, byte[] bytes, int offset) {
+    private void storeAnswer(
+            OpenQuestion question, AnswerCache cache, int end, Answer answer, byte[] bytes, int offset) {
         int prover = question.prover;
         int subject = question.subject;
         int epoch = question.epoch;
@@ -227,10 +233,12 @@ final class OutcomeWriter {
         }
         cache.getClaims().removeClaim(otherAsn, asn);
         boolean isFirst = (end & 1) == 0;
-        openClaims(question, cache, end & ~1, (isFirst ? claim : otherClaim).bytes, (isFirst ? otherClaim : claim).bytes);
+        openClaims(
+                question, cache, end & ~1, (isFirst ? claim : otherClaim).bytes, (isFirst ? otherClaim : claim).bytes);
     }
 
-    private void openClaims(OpenQuestion question, AnswerCache cache, int firstEnd, byte[] firstClaim, byte[] secondClaim) {
+    private void openClaims(
+            OpenQuestion question, AnswerCache cache, int firstEnd, byte[] firstClaim, byte[] secondClaim) {
         int opened =
                 claimOpener.openClaims(cache.getAsn(firstEnd), firstClaim, cache.getAsn(firstEnd + 1), secondClaim);
         int flags = LinkEnd.PAIRED | (opened == PeerClaimOpener.WITHHELD ? LinkEnd.WITHHELD : 0);

@@ -24,6 +24,11 @@ public final class Querier extends SlotOwner {
         return cache;
     }
 
+    /** Unlike {@link #getEvidence}, this is inlined before the first request for proofs has loaded their classes. */
+    public boolean hasEvidence() {
+        return evidence != null;
+    }
+
     public @Nullable EvidenceCollector getEvidence() {
         return evidence;
     }

@@ -3,7 +3,6 @@ package org.hopproof.verifier.fetch;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import org.hopproof.core.crypto.LaneSelector;
 import org.hopproof.core.crypto.Sha256;
-import org.hopproof.core.proof.LeafAddress;
 import org.hopproof.core.sealed.LookupIdBatch;
 import org.hopproof.core.sealed.TokenKind;
 import org.hopproof.core.verdict.Reason;
@@ -180,8 +179,7 @@ public final class QuestionDispatcher {
         sent.tokenHash = tokenHash;
         sent.subjectEpoch = question.subjectEpoch;
         sent.tokenCount = tokenCount;
-        Reason failure = sender.sendQuestion(
-                directory, sent.proverIndex, question, sent.index);
+        Reason failure = sender.sendQuestion(directory, sent.proverIndex, question, sent.index);
         if (failure == Reason.NONE) {
             cache.setFlags(end, kind, true);
             cache.getClaims().removeClaim(question.prover, question.subject);
@@ -204,7 +202,12 @@ public final class QuestionDispatcher {
         for (int index = 0; index < count; index++) {
             OpenQuestion lookup = questions.getSlot(unsentLookups.getInt(first + index));
             idBatch.addLookup(
-                    lookup.address, TokenKind.LINK, lookup.firstHalf, lookup.secondHalf, ids, index * LookupIdBatch.ID_LENGTH);
+                    lookup.address,
+                    TokenKind.LINK,
+                    lookup.firstHalf,
+                    lookup.secondHalf,
+                    ids,
+                    index * LookupIdBatch.ID_LENGTH);
         }
         idBatch.writeIds();
     }

@@ -32,9 +32,9 @@ public final class PathEncoder {
         int[] communities = update.communities;
         long sum = path.getRole().ordinal();
         for (int offset = 0, end = 3 * update.communityCount; offset < end; offset += 3) {
-            int low = communities[offset + 2];
             int network = communities[offset];
             int high = communities[offset + 1];
+            int low = communities[offset + 2];
             if (LinkTokens.getMarker(high) >> 2 == LinkTokens.IMPORT_MARKER >> 2) {
                 sum += SecretHash.addWord(network, (long) high << 32 | Integer.toUnsignedLong(low));
             }
@@ -55,7 +55,8 @@ public final class PathEncoder {
         int length = path.length;
         int offset = PathStore.getTokensOffset(length);
         int endOffset = 3 * update.communityCount;
-        if (offset + endOffset > PathStore.MAX_USUAL_SIZE || (update.communityCount > 0 && !hasFirstAndLastToken(update))) {
+        if (offset + endOffset > PathStore.MAX_USUAL_SIZE
+                || (update.communityCount > 0 && !hasFirstAndLastToken(update))) {
             encodeParsedPath(path, update);
             return;
         }

@@ -240,7 +240,8 @@ public class PathStore {
                 int kind = PathEncoder.getKind(page, offset);
                 if ((kind & 1) == (network == sender ? 1 : 0) && kind >>> 2 == 0) {
                     int index = 2 * (~kind & 1) + (kind >> 1);
-                    halves[index] = addCandidate(halves[index], LinkTokens.getToken(page[offset + 1], page[offset + 2]));
+                    halves[index] =
+                            addCandidate(halves[index], LinkTokens.getToken(page[offset + 1], page[offset + 2]));
                 }
             }
         }

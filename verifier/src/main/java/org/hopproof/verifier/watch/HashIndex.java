@@ -12,6 +12,11 @@ final class HashIndex {
     private final HashSlots slots = new HashSlots();
     private int size;
 
+    /** The key that {@link #findId} has last missed, and its position, or -1 after a change. An insertion usually follows. */
+    private long absentKey;
+
+    private int absentPosition = -1;
+
     HashIndex(IntToLongFunction keysById) {
         this.keysById = keysById;
     }
@@ -25,7 +30,11 @@ final class HashIndex {
     }
 
     int findId(long key) {
-        return slots.getIndex(findPosition(key, hashKey(key)));
+        int position = findPosition(key, hashKey(key));
+        int id = slots.getIndex(position);
+        absentKey = key;
+        absentPosition = id == NO_ID ? position : -1;
+        return id;
     }
 
     /** Loads the first slots of {@code key} into the core's cache. The caller must keep the result. */
@@ -39,15 +48,12 @@ final class HashIndex {
         return slots.getIndex(slots.findPosition(hash, hash));
     }
 
-    /** Returns the id that {@code id} has replaced, or {@link #NO_ID}. */
-    int putId(long key, int id) {
-        slots.ensureCapacity(size + 1);
+    /** {@code key} must be absent. */
+    void addId(long key, int id) {
         int hash = hashKey(key);
-        int position = findPosition(key, hash);
-        int replacedId = slots.getIndex(position);
-        slots.setSlot(position, hash, id);
-        size += replacedId == NO_ID ? 1 : 0;
-        return replacedId;
+        slots.setSlot(key == absentKey && absentPosition >= 0 ? absentPosition : findPosition(key, hash), hash, id);
+        absentPosition = -1;
+        slots.ensureCapacity(++size);
     }
 
     /** Returns the removed id, or {@link #NO_ID}. */
@@ -56,13 +62,14 @@ final class HashIndex {
         int removedId = slots.getIndex(position);
         if (removedId != NO_ID) {
             slots.clearSlot(position);
+            absentPosition = -1;
             size--;
         }
         return removedId;
     }
 
     private static int hashKey(long key) {
-        return (int) SecretHash.hashLong(key);
+        return (int) SecretHash.addWord(0, key);
     }
 
     /** Returns the position of {@code key}, or the empty one at which it belongs. */

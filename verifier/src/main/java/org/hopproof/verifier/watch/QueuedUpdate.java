@@ -23,7 +23,12 @@ final class QueuedUpdate {
     /** Whether the previous update is an announcement of the same table, path and communities. */
     boolean repeatsPath;
 
-    /** The {@link PathEncoder#hashPath}, unless {@link #repeatsPath}. */
+    /** Whether the route gets the path of {@link #templateRouteId}. It then has no {@link #path} or {@link #attributes}. */
+    boolean hasTemplate;
+
+    long templateRouteId;
+
+    /** The {@link PathEncoder#hashPath}, if {@link #hasKey}. */
     long key;
 
     long arrivalMillis;
@@ -38,7 +43,7 @@ final class QueuedUpdate {
     int routeWithResult;
 
     boolean hasKey() {
-        return !isWithdrawal && !repeatsPath;
+        return !isWithdrawal && !repeatsPath && !hasTemplate;
     }
 
     /** Copies the communities of {@code update}, from which {@link #path} was loaded, and computes the key. */

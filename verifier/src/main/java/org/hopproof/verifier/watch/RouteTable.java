@@ -17,7 +17,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import org.hopproof.core.path.NormalizedPath;
 import org.hopproof.core.path.Update;
 import org.hopproof.core.verdict.HopType;
 import org.hopproof.core.verdict.Reason;
@@ -140,6 +139,10 @@ public final class RouteTable extends PathSource {
         watcher.pipeline.retainSource(this);
     }
 
+    public boolean hasPrefixSource() {
+        return routes.prefixSource != null;
+    }
+
     /** Returns whether one of the updates of a queue could be refused at a limit of this table. */
     boolean isNearlyFull() {
         return routes.getSize() >= MAX_ROUTE_COUNT - UpdateQueue.CAPACITY || paths.getEndId() >= MAX_PATH_ID / 2;
@@ -158,7 +161,11 @@ public final class RouteTable extends PathSource {
             if (update.isWithdrawal) {
                 withdrawRoute(update.routeId);
             } else {
-                update.pathId = update.repeatsPath ? updates[index - 1].pathId : internPath(update, isMemoryExhausted);
+                update.pathId = update.repeatsPath
+                        ? updates[index - 1].pathId
+                        : update.hasTemplate
+                                ? routes.findPath(update.templateRouteId)
+                                : internPath(update, isMemoryExhausted);
                 announceRoute(update);
             }
         }
@@ -177,7 +184,9 @@ public final class RouteTable extends PathSource {
         }
         int oldSize = routes.getSize();
         endLeak(update.routeId, routes.putRoute(update.routeId, pathId, update.attributes));
-        watcher.watchedRouteCount += routes.getSize() - oldSize;
+        int addedCount = routes.getSize() - oldSize;
+        watcher.watchedRouteCount += addedCount;
+        watcher.knownKeyCount += 1 - addedCount;
         if (paths.hasReusableResult(pathId, getViewVersion())) {
             update.routeWithResult = paths.getFirstRoute(pathId);
         } else if (!paths.hasFlag(pathId, EVALUATING)) {
@@ -274,6 +283,7 @@ public final class RouteTable extends PathSource {
 
     private void withdrawRoute(long routeId) {
         int oldSize = routes.getSize();
+        watcher.knownKeyCount++;
         endLeak(routeId, routes.removeRoute(routeId));
         watcher.watchedRouteCount += routes.getSize() - oldSize;
     }
@@ -362,6 +372,23 @@ public final class RouteTable extends PathSource {
         if (isClosed) {
             return;
         }
+        int pathId = evaluation.getPathId();
+        if (result.verdict == Verdict.VALID
+                && paths.isNew(pathId)
+                && !evaluation.awaitsPeerClaims
+                && !result.hasAspaAnswers
+                && (evaluation.hasStoredCitations() || paths.storeCitations(pathId, result))) {
+            // The usual case has nothing to compare, retry or report.
+            int resultCode = ResultCodes.encodeResult(result);
+            paths.setFirstResult(
+                    pathId, resultCode, findPeeringHop(result, paths.getLength(pathId) - 1), getViewVersion());
+            routes.deliverFirstResults(pathId, resultCode, result, listener);
+        } else {
+            replaceResult(evaluation, result);
+        }
+    }
+
+    private void replaceResult(Evaluation evaluation, Result result) {
         int pathId = evaluation.getPathId();
         boolean isHeld = result.reason == Reason.STALE_LOG
                 && ResultCodes.isLeak(paths.getResultCode(pathId))
@@ -495,6 +522,7 @@ public final class RouteTable extends PathSource {
             return WatchedPaths.NO_PATH;
         }
         int pathId = paths.findPath(update.path, update.key);
+        watcher.knownKeyCount += pathId == WatchedPaths.NO_PATH ? 0 : 1;
         return pathId != WatchedPaths.NO_PATH ? pathId : paths.addPath(update, watcher.encoder, isExhausted);
     }
 
@@ -558,12 +586,12 @@ public final class RouteTable extends PathSource {
     }
 
     private static int findPeeringHop(Result result, int hopCount) {
-        for (int hop = 0; hop < hopCount && result.verdict == Verdict.VALID; hop++) {
-            if (result.getHopType(hop) == HopType.PEER) {
-                return hop;
-            }
+        // A Valid path leaves its up-ramp at its only peering.
+        int hop = 0;
+        while (hop < hopCount && result.getHopType(hop) == HopType.UP) {
+            hop++;
         }
-        return -1;
+        return result.verdict == Verdict.VALID && hop < hopCount && result.getHopType(hop) == HopType.PEER ? hop : -1;
     }
 
     private void refreshPath(int pathId, int mode) {

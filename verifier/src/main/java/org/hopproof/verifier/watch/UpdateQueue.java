@@ -21,6 +21,9 @@ public final class UpdateQueue {
      */
     private static final int BATCHES_PER_ARRAY = 256;
 
+    /** A cache miss costs about as much as the prefetches of this many updates. */
+    private static final int PREFETCHES_PER_MISS = 8;
+
     private static final Logger LOG = LoggerFactory.getLogger(UpdateQueue.class);
 
     private final WatchScheduler watcher;
@@ -59,6 +62,7 @@ public final class UpdateQueue {
         }
         entry.routeId = routeId;
         entry.isWithdrawal = false;
+        entry.hasTemplate = false;
         entry.arrivalMillis = arrivalMillis;
         entry.hasStaleLog = !watcher.log.isUsable();
         entry.attributes.copyPrefix(update);
@@ -77,9 +81,29 @@ public final class UpdateQueue {
         return null;
     }
 
+    /** See {@link org.hopproof.verifier.VerifierSession#announceAlike}. */
+    public void addAlikeAnnouncement(RouteTable table, long routeId, long templateRouteId, long arrivalMillis) {
+        QueuedUpdate entry = updates[size];
+        entry.routeId = routeId;
+        entry.isWithdrawal = false;
+        entry.arrivalMillis = arrivalMillis;
+        entry.hasStaleLog = !watcher.log.isUsable();
+        entry.repeatsPath = isLastTable(table)
+                && updates[size - 1].hasTemplate
+                && updates[size - 1].templateRouteId == templateRouteId;
+        entry.hasTemplate = true;
+        entry.templateRouteId = templateRouteId;
+        lastAnnouncement = -1;
+        addEntry(table);
+        if (size == CAPACITY || entry.hasStaleLog) {
+            runUpdates();
+        }
+    }
+
     public void addWithdrawal(RouteTable table, long routeId) {
         updates[size].routeId = routeId;
         updates[size].isWithdrawal = true;
+        updates[size].hasTemplate = false;
         lastAnnouncement = -1;
         addEntry(table);
         if (size == CAPACITY) {
@@ -121,17 +145,37 @@ public final class UpdateQueue {
     /** Each loop is one level of dependent loads: the indexes, the records, and the newest route of each path. */
     private void prefetchRoutes() {
         int sum = 0;
+        boolean hasTemplate = false;
         for (int run = 0, index = 0; run < runCount; run++) {
             for (RouteTable table = tables[run]; index < runStarts[run + 1]; index++) {
                 QueuedUpdate update = updates[index];
-                sum += table.routes.prefetchId(update.routeId)
-                        + (update.hasKey() ? table.paths.prefetchKey(update.key) : 0);
+                hasTemplate |= update.hasTemplate;
+                sum += table.routes.prefetchId(update.routeId);
+                if (update.hasKey()) {
+                    sum += table.paths.prefetchKey(update.key);
+                } else if (update.hasTemplate && !update.repeatsPath) {
+                    sum += table.routes.prefetchId(update.templateRouteId);
+                }
             }
         }
+        prefetchSum += sum;
+        // New routes on new paths have no record to load, and the last batch predicts this one.
+        if (hasTemplate || watcher.knownKeyCount > size / PREFETCHES_PER_MISS) {
+            prefetchRecords();
+        }
+        watcher.knownKeyCount = 0;
+    }
+
+    private void prefetchRecords() {
+        int sum = 0;
         for (int run = 0, index = 0; run < runCount; run++) {
             for (RouteTable table = tables[run]; index < runStarts[run + 1]; index++) {
                 QueuedUpdate update = updates[index];
-                update.pathId = update.hasKey() ? table.paths.findLikelyPath(update.key) : WatchedPaths.NO_PATH;
+                update.pathId = update.hasKey()
+                        ? table.paths.findLikelyPath(update.key)
+                        : update.hasTemplate && !update.repeatsPath
+                                ? table.routes.findPath(update.templateRouteId)
+                                : WatchedPaths.NO_PATH;
                 sum += update.pathId == WatchedPaths.NO_PATH ? 0 : table.paths.prefetchPath(update.pathId);
             }
         }

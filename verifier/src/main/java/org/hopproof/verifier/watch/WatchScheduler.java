@@ -1,6 +1,5 @@
 package org.hopproof.verifier.watch;
 
-import org.hopproof.core.path.NormalizedPath;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntCollection;
 import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
@@ -9,6 +8,7 @@ import java.util.Set;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
+import org.hopproof.core.path.NormalizedPath;
 import org.hopproof.core.path.Update;
 import org.hopproof.core.policy.AspaRecords;
 import org.hopproof.core.verdict.Reason;
@@ -60,6 +60,10 @@ public final class WatchScheduler {
 
     final PathEncoder encoder = new PathEncoder();
     long watchedRouteCount;
+
+    /** Counts the paths and routes that updates have found in their tables. The {@link UpdateQueue} resets it. */
+    int knownKeyCount;
+
     private final Supplier<AspaRecords> aspaSupplier;
     private final Set<RouteTable> tables = new ObjectLinkedOpenHashSet<>();
     private final ObjectLinkedOpenHashSet<RouteTable> scanningTables = new ObjectLinkedOpenHashSet<>();

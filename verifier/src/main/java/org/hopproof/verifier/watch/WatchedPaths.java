@@ -3,7 +3,6 @@ package org.hopproof.verifier.watch;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import org.hopproof.core.path.NormalizedPath;
-import org.hopproof.core.verdict.Result;
 import org.hopproof.verifier.path.PathEncoder;
 import org.hopproof.verifier.path.PathStore;
 import org.hopproof.verifier.path.SharedTokens;
@@ -153,7 +152,7 @@ final class WatchedPaths extends PathStore {
             writeField(id, STATE, queuedFlags);
         }
         setFirstRoute(id, NO_ROUTE);
-        idsByKey.putId(key, id);
+        idsByKey.addId(key, id);
         pathCount++;
         sharedTokens.addPathCount(1);
         return id;
@@ -209,7 +208,7 @@ final class WatchedPaths extends PathStore {
         idsByKey = new HashIndex(this::getKey);
         removePaths(STATE, FREE);
         for (int id = FIRST_ID; id < getEndId(); id = getNextId(id)) {
-            idsByKey.putId(getKey(id), id);
+            idsByKey.addId(getKey(id), id);
         }
     }
 
@@ -227,6 +226,14 @@ final class WatchedPaths extends PathStore {
 
     int getRouteCount(int id) {
         return readField(id, ROUTE_COUNT);
+    }
+
+    /** Makes {@code route} the path's first, counts it, and returns the former first. */
+    int pushRoute(int id, int route) {
+        int next = getFirstRoute(id);
+        setFirstRoute(id, route);
+        addRouteCount(id, 1);
+        return next;
     }
 
     void addRouteCount(int id, int difference) {
@@ -253,7 +260,23 @@ final class WatchedPaths extends PathStore {
 
     /** Records the result that all routes were told, and clears the flags. */
     void setResult(int id, int resultCode, int peeringHop) {
-        resetState(id, (peeringHop + 1) << 24 | resultCode << 16);
+        resetState(id, getState(resultCode, peeringHop));
+    }
+
+    /** Returns whether an evaluation is due, and none has ended: all of the path's routes await their first result. */
+    boolean isNew(int id) {
+        return (readField(id, STATE) & ~QUEUED_FLAGS) == EVALUATING;
+    }
+
+    /** The same as {@link #setResult}, {@link #DECIDED} and {@link #keepCitations} together, for a path that {@link #isNew}. */
+    void setFirstResult(int id, int resultCode, int peeringHop, int viewVersion) {
+        int queuedFlags = readField(id, STATE) & QUEUED_FLAGS;
+        writeField(id, STATE, queuedFlags | getState(resultCode, peeringHop) | DECIDED | HAS_CITATIONS);
+        writeField(id, EXPIRY, viewVersion);
+    }
+
+    private static int getState(int resultCode, int peeringHop) {
+        return (peeringHop + 1) << 24 | resultCode << 16;
     }
 
     /** An evaluation overwrites the citations. */

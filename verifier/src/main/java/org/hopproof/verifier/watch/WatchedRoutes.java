@@ -3,6 +3,7 @@ package org.hopproof.verifier.watch;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenCustomHashMap;
 import org.hopproof.core.crypto.SecretHash;
 import org.hopproof.core.path.Update;
+import org.hopproof.core.verdict.Result;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -82,7 +83,13 @@ final class WatchedRoutes {
 
     /** Like {@link #prefetchId}, for the record of {@code route}, which may be {@link WatchedPaths#NO_ROUTE}. */
     int prefetchRoute(int route) {
-        return route == NO_ROUTE ? 0 : read(route, PATH_ID) + read(route, getPages(route).stride - 1);
+        if (route == NO_ROUTE) {
+            return 0;
+        }
+        RoutePages pages = getPages(route);
+        int[] page = pages.getPage(route >> 1);
+        int offset = pages.getOffset(route >> 1);
+        return page[offset] + page[offset + pages.stride - 1];
     }
 
     /** Like {@link #prefetchId}, for what the removal of the route with {@code routeId} writes. It follows that call. */
@@ -93,6 +100,12 @@ final class WatchedRoutes {
                 : paths.prefetchPath(getPathId(route))
                         + prefetchRoute(getNext(route))
                         + prefetchRoute(read(route, PREVIOUS));
+    }
+
+    /** Returns the path of {@code routeId}, or {@link WatchedPaths#NO_PATH}. */
+    int findPath(long routeId) {
+        int route = findRoute(routeId);
+        return route == NO_ROUTE ? NO_PATH : getPathId(route);
     }
 
     /** Returns the path of {@code routeId} if its last result has a proven or held leak, and else {@link WatchedPaths#NO_PATH}. */
@@ -116,9 +129,10 @@ final class WatchedRoutes {
             oldCode = getResultCode(route);
             unlinkRoute(route, routeId);
         }
-        int next = paths.getFirstRoute(pathId);
-        int[] page = getPages(route).getPage(route >> 1);
-        int offset = getPages(route).getOffset(route >> 1);
+        int next = paths.pushRoute(pathId, route);
+        RoutePages pages = getPages(route);
+        int[] page = pages.getPage(route >> 1);
+        int offset = pages.getOffset(route >> 1);
         page[offset + PATH_ID] = pathId;
         page[offset + NEXT] = next;
         page[offset + PREVIOUS] = NO_ROUTE;
@@ -130,8 +144,6 @@ final class WatchedRoutes {
         if (next != NO_ROUTE) {
             write(next, PREVIOUS, route);
         }
-        paths.setFirstRoute(pathId, route);
-        paths.addRouteCount(pathId, 1);
         if (oldPathId != NO_PATH) {
             paths.freeIfUnused(oldPathId);
         }
@@ -156,6 +168,19 @@ final class WatchedRoutes {
         }
         paths.freeIfUnused(pathId);
         return getResultCode(route);
+    }
+
+    /** Gives each route of {@code pathId} its first result. */
+    void deliverFirstResults(int pathId, int resultCode, Result result, RouteTable.Listener listener) {
+        for (int route = paths.getFirstRoute(pathId); route != NO_ROUTE; ) {
+            RoutePages pages = getPages(route);
+            int[] page = pages.getPage(route >> 1);
+            int offset = pages.getOffset(route >> 1);
+            page[offset + STATE] = (page[offset + STATE] & ~CODE_MASK) | resultCode;
+            long routeId = isSparse(route) ? readSparseId(page, offset) : route >> 1;
+            route = page[offset + NEXT];
+            listener.onRouteResult(routeId, result, true);
+        }
     }
 
     /** Returns the next route on the same path, or {@link WatchedPaths#NO_ROUTE}. */
@@ -249,7 +274,7 @@ final class WatchedRoutes {
                 }
                 moveRoute(lastPosition-- << 1 | 1, position << 1 | 1, sparse.stride);
             }
-            sparseIndex.putId(getSparseId(position), position);
+            sparseIndex.addId(getSparseId(position), position);
         }
         while (sparse.getCapacity() - RoutePages.PAGE_SIZE >= sparseCount) {
             sparse.removePage(sparse.getCapacity() - 1);
@@ -334,11 +359,12 @@ final class WatchedRoutes {
                 sparse.addPage(position);
             }
         }
-        int route = position << 1 | 1;
-        write(route, dense.stride, (int) (routeId >> 32));
-        write(route, dense.stride + 1, (int) routeId);
-        sparseIndex.putId(routeId, position);
-        return route;
+        int[] page = sparse.getPage(position);
+        int offset = sparse.getOffset(position) + dense.stride;
+        page[offset] = (int) (routeId >> 32);
+        page[offset + 1] = (int) routeId;
+        sparseIndex.addId(routeId, position);
+        return position << 1 | 1;
     }
 
     /** Returns the kind of {@code prefix}, which is stored if that is {@link #LONG_PREFIX}. */
@@ -362,9 +388,11 @@ final class WatchedRoutes {
     }
 
     private long getSparseId(int position) {
-        int[] page = sparse.getPage(position);
-        int offset = sparse.getOffset(position) + dense.stride;
-        return (long) page[offset] << 32 | Integer.toUnsignedLong(page[offset + 1]);
+        return readSparseId(sparse.getPage(position), sparse.getOffset(position));
+    }
+
+    private long readSparseId(int[] page, int offset) {
+        return (long) page[offset + dense.stride] << 32 | Integer.toUnsignedLong(page[offset + dense.stride + 1]);
     }
 
     private static boolean isSparse(int route) {

@@ -3,7 +3,6 @@ package org.hopproof.verifier.path;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.hopproof.core.path.LinkTokens.attachToken;
 
-import org.hopproof.core.verdict.Answer;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -14,6 +13,7 @@ import org.hopproof.core.path.LinkTokens;
 import org.hopproof.core.path.NormalizedPath;
 import org.hopproof.core.path.Role;
 import org.hopproof.core.path.Update;
+import org.hopproof.core.verdict.Answer;
 import org.junit.jupiter.api.Test;
 
 public class PathStoreTest {
