@@ -1,6 +1,7 @@
 package org.hopproof.cli;
 
 import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.NoSuchFileException;
@@ -101,6 +102,10 @@ public final class Main {
             String cause = failure instanceof NoSuchFileException ? "no such file: " : "permission denied: ";
             commandLine.getErr().println("error: " + cause + failure.getMessage());
             return ExitCode.USAGE;
+        }
+        if (failure instanceof InterruptedException || failure instanceof InterruptedIOException) {
+            commandLine.getErr().println("error: interrupted; a change may still take effect");
+            return ExitCode.SOFTWARE;
         }
         if (failure instanceof BadInputException || failure instanceof IOException) {
             commandLine.getErr().println("error: " + failure.getMessage());

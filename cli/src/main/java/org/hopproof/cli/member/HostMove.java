@@ -23,16 +23,17 @@ import org.jspecify.annotations.Nullable;
 /** Makes a stopped host the only host of its networks, with one write each. The caller holds the node's lock. */
 record HostMove(NodeFiles files, List<RecoveryKey> recoveryKeys, ReportOptions report) {
     @FunctionalInterface
-    private interface ChangeSource {
-        Change prepareChange() throws IOException;
+    private interface KeySource {
+        /** Returns the key that the networks move to, once it is on the disk. */
+        Identity prepareKey() throws IOException;
     }
 
     /** Keeps the host key. */
     void moveNetworks(List<NetworkOrigin> origins) throws IOException {
         Identity key = files.loadIdentity();
         Set<Integer> remaining = collectAsns(origins);
-        moveWithHostKey(key, origins, () -> createChange(key), remaining);
-        moveWithRecoveryKeys(() -> createChange(key), remaining);
+        moveWithHostKey(key, origins, () -> key, remaining);
+        moveWithRecoveryKeys(() -> key, remaining);
         checkMoved(remaining);
     }
 
@@ -49,20 +50,18 @@ record HostMove(NodeFiles files, List<RecoveryKey> recoveryKeys, ReportOptions r
                 files.selectNetworks(Objects.requireNonNullElse(oldKey, newKey).getFingerprint(), null);
         Set<Integer> remaining = collectAsns(origins);
         // No write precedes the file, and a command that makes none leaves no file.
-        ChangeSource change = () -> {
+        KeySource target = () -> {
             newKey.save(keyFile.getPath());
-            return createChange(newKey);
+            return newKey;
         };
         if (oldKey != null) {
-            moveWithHostKey(oldKey, origins, change, remaining);
+            moveWithHostKey(oldKey, origins, target, remaining);
         }
         if (isRepeated && !remaining.isEmpty()) {
-            try (RecordSession session = RecordSession.open(files, newKey, origins)) {
-                remaining.removeIf(asn -> session.findRecord(asn) != null);
-            }
+            RecordSession.listReadable(files, newKey, origins).forEach(remaining::remove);
         }
         if (oldKey == null || remaining.size() == origins.size()) {
-            moveWithRecoveryKeys(change, remaining);
+            moveWithRecoveryKeys(target, remaining);
         }
         if (remaining.size() == origins.size()) {
             checkMoved(remaining);
@@ -104,24 +103,25 @@ record HostMove(NodeFiles files, List<RecoveryKey> recoveryKeys, ReportOptions r
     }
 
     /** Removes the moved networks from {@code remaining}. */
-    private void moveWithHostKey(Identity key, List<NetworkOrigin> origins, ChangeSource change, Set<Integer> remaining)
+    private void moveWithHostKey(Identity key, List<NetworkOrigin> origins, KeySource target, Set<Integer> remaining)
             throws IOException {
         List<NetworkOrigin> importable = origins.stream()
                 .map(origin -> origin instanceof NetworkImport old ? old.withTakeover() : origin)
                 .toList();
         try (RecordSession session = RecordSession.openAsHost(files, key, importable)) {
-            List<Integer> hosted =
-                    remaining.stream().filter(asn -> !session.isDenied(asn)).toList();
+            List<NetworkOrigin> hosted =
+                    origins.stream().filter(origin -> !session.isDenied(origin.asn())).toList();
             if (!hosted.isEmpty()) {
-                session.submitChanges(hosted, change.prepareChange());
+                Identity successor = target.prepareKey();
+                session.submitHandover(hosted, createChange(successor), successor);
             }
-            hosted.forEach(remaining::remove);
+            hosted.forEach(origin -> remaining.remove(origin.asn()));
         }
     }
 
-    private void moveWithRecoveryKeys(ChangeSource change, Set<Integer> remaining) throws IOException {
+    private void moveWithRecoveryKeys(KeySource target, Set<Integer> remaining) throws IOException {
         for (RecoveryKey key : recoveryKeys) {
-            key.submitChanges(files, remaining, records -> change.prepareChange())
+            key.submitChanges(files, remaining, records -> createChange(target.prepareKey()))
                     .forEach(state -> remaining.remove(state.getAsn()));
         }
     }

@@ -67,6 +67,7 @@ final class RecordSession implements Closeable {
     /** In the order of closing. */
     private final Deque<Closeable> resources = new ArrayDeque<>();
 
+    private final NodeFiles files;
     private final StateDriver driver;
     private boolean isNodeRunning;
 
@@ -78,6 +79,7 @@ final class RecordSession implements Closeable {
             Collection<NetworkState> knownRecords,
             boolean isHost)
             throws IOException {
+        this.files = files;
         try {
             Federation federation = Federation.load(files.getFederationFile());
             StateCache cache = isHost ? StateCache.open(files.getDataDirectory(), Clock.SYSTEM) : null;
@@ -256,19 +258,43 @@ final class RecordSession implements Closeable {
         }
     }
 
-    /** Commits {@code files} once {@code change} is acknowledged, and discards them if it can never take effect. */
-    void submitWithFiles(int asn, Change change, List<PendingFile> files) throws IOException {
+    /**
+     * Like {@link #submitChanges}, for a change that replaces this session's key by {@code successor}. The log may refuse the
+     * old key before it has responded to the write, so then only the new key shows the result.
+     */
+    void submitHandover(List<NetworkOrigin> origins, Change change, Identity successor) throws IOException {
+        try {
+            submitChanges(origins.stream().map(NetworkOrigin::asn).toList(), change);
+        } catch (IndeterminateException e) {
+            if (listReadable(files, successor, origins).size() < origins.size()) {
+                throw e;
+            }
+        }
+    }
+
+    /** Returns the ASNs of those of {@code origins} whose record lists {@code key}. */
+    static List<Integer> listReadable(NodeFiles files, Identity key, List<NetworkOrigin> origins) throws IOException {
+        try (RecordSession session = open(files, key, origins)) {
+            return origins.stream()
+                    .map(NetworkOrigin::asn)
+                    .filter(asn -> session.findRecord(asn) != null)
+                    .toList();
+        }
+    }
+
+    /** Commits {@code pendingFiles} once {@code change} is acknowledged, and discards them if it can never take effect. */
+    void submitWithFiles(int asn, Change change, List<PendingFile> pendingFiles) throws IOException {
         try {
             submitChange(asn, change);
         } catch (IndeterminateException e) {
             throw e;
         } catch (IOException | RuntimeException e) {
-            for (PendingFile file : files) {
+            for (PendingFile file : pendingFiles) {
                 file.discard();
             }
             throw e;
         }
-        for (PendingFile file : files) {
+        for (PendingFile file : pendingFiles) {
             file.commit();
         }
     }

@@ -238,22 +238,17 @@ public final class StandbyCommand {
         Path keyFile = files.getHostFiles().getIdentityFile();
         if (!Files.exists(keyFile)) {
             Identity.generate().save(keyFile);
-        } else {
-            try (RecordSession session = RecordSession.open(files, files.loadIdentity(), origins)) {
-                if (session.findRecord(invitation.getAsn()) != null) {
-                    return;
-                }
-            }
+        } else if (!RecordSession.listReadable(files, files.loadIdentity(), origins).isEmpty()) {
+            return;
         }
+        Identity hostKey = files.loadIdentity();
         Identity invited = invitation.key().deriveIdentity();
         try (RecordSession session = RecordSession.open(files, invited, origins)) {
             if (session.isDenied(invitation.getAsn())) {
                 throw new IOException("the log does not accept the invitation: it was used or removed, or "
                         + Asn.format(invitation.getAsn()) + " was revoked; run 'hopproof standby add' again");
             }
-            session.submitChange(
-                    invitation.getAsn(),
-                    HostChanges.replaceHost(invited.getFingerprint(), new WriterKey(files.loadIdentity())));
+            session.submitHandover(origins, HostChanges.replaceHost(invited.getFingerprint(), new WriterKey(hostKey)), hostKey);
         }
     }
 

@@ -6,6 +6,7 @@ import org.hopproof.core.path.Asn;
 public final class ChangeFailedException extends RuntimeException {
     private static final long serialVersionUID = 1;
 
+    private final String detail;
     private final boolean isIndeterminate;
 
     ChangeFailedException(int asn, String cause, boolean isIndeterminate) {
@@ -13,7 +14,16 @@ public final class ChangeFailedException extends RuntimeException {
                 + (isIndeterminate
                         ? "; the change may take effect until a later one is acknowledged"
                         : "; nothing has changed"));
+        detail = cause;
         this.isIndeterminate = isIndeterminate;
+    }
+
+    /** Returns the indeterminate failure of a change that {@code refusal} ends after it was sent. */
+    static ChangeFailedException createIndeterminate(int asn, RuntimeException refusal) {
+        return new ChangeFailedException(
+                asn,
+                refusal instanceof ChangeFailedException failure ? failure.detail : String.valueOf(refusal.getMessage()),
+                true);
     }
 
     /** Returns whether the log may have accepted the change, or may still do so. */

@@ -131,7 +131,7 @@ final class ChangeQueue {
     void refuseRequest(Request request, RuntimeException cause) {
         if (!request.isCharge() && requests.remove(request)) {
             RuntimeException failure =
-                    isSent(request) ? new ChangeFailedException(asn, String.valueOf(cause.getMessage()), true) : cause;
+                    isSent(request) ? ChangeFailedException.createIndeterminate(asn, cause) : cause;
             results.add(() -> request.result.completeExceptionally(failure));
         }
     }

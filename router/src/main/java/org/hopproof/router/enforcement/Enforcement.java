@@ -107,9 +107,9 @@ public final class Enforcement implements AutoCloseable {
 
     private EnforcementRules createRules(EnforcementSettings settings) {
         Map<String, Mode> routerModes = new HashMap<>();
-        settings.getRouterModesMap().forEach((router, mode) -> routerModes.put(router, Mode.valueOf(mode.name())));
+        settings.getRouterModesMap().forEach((router, mode) -> routerModes.put(router, convertMode(mode)));
         return new EnforcementRules(
-                Mode.valueOf(settings.getMode().name()),
+                convertMode(settings.getMode()),
                 routerModes,
                 settings.hasMaxUnroutedPrefixes()
                         ? settings.getMaxUnroutedPrefixes()
@@ -118,6 +118,11 @@ public final class Enforcement implements AutoCloseable {
                         .map(Exemption::fromRule)
                         .filter(exemption -> exemption.computeExpiryMillis() > clock.getWallMillis())
                         .toList());
+    }
+
+    /** A mode of a later version only reports. */
+    private static Mode convertMode(EnforcementSettings.Mode mode) {
+        return mode == EnforcementSettings.Mode.ENFORCE ? Mode.ENFORCE : Mode.REPORT_ONLY;
     }
 
     /** Completes once the network's routers on this host follow its latest record. */
@@ -145,7 +150,7 @@ public final class Enforcement implements AutoCloseable {
      *     host, so that its mode can be set before its first session
      */
     public static Change createModeChange(Mode mode, @Nullable String router) {
-        EnforcementSettings.Mode storedMode = EnforcementSettings.Mode.valueOf(mode.name());
+        EnforcementSettings.Mode storedMode = mode == Mode.ENFORCE ? EnforcementSettings.Mode.ENFORCE : EnforcementSettings.Mode.REPORT_ONLY;
         if (router == null) {
             return EnforcementChanges.setMode(storedMode);
         }
