@@ -1,7 +1,6 @@
 package org.hopproof.cli;
 
 import java.io.IOException;
-import java.io.InterruptedIOException;
 import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.NoSuchFileException;
@@ -103,7 +102,7 @@ public final class Main {
             commandLine.getErr().println("error: " + cause + failure.getMessage());
             return ExitCode.USAGE;
         }
-        if (failure instanceof InterruptedException || failure instanceof InterruptedIOException) {
+        if (failure instanceof InterruptedException) {
             commandLine.getErr().println("error: interrupted; a change may still take effect");
             return ExitCode.SOFTWARE;
         }

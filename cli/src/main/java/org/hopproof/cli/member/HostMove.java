@@ -109,8 +109,9 @@ record HostMove(NodeFiles files, List<RecoveryKey> recoveryKeys, ReportOptions r
                 .map(origin -> origin instanceof NetworkImport old ? old.withTakeover() : origin)
                 .toList();
         try (RecordSession session = RecordSession.openAsHost(files, key, importable)) {
-            List<NetworkOrigin> hosted =
-                    origins.stream().filter(origin -> !session.isDenied(origin.asn())).toList();
+            List<NetworkOrigin> hosted = origins.stream()
+                    .filter(origin -> !session.isDenied(origin.asn()))
+                    .toList();
             if (!hosted.isEmpty()) {
                 Identity successor = target.prepareKey();
                 session.submitHandover(hosted, createChange(successor), successor);

@@ -238,7 +238,8 @@ public final class StandbyCommand {
         Path keyFile = files.getHostFiles().getIdentityFile();
         if (!Files.exists(keyFile)) {
             Identity.generate().save(keyFile);
-        } else if (!RecordSession.listReadable(files, files.loadIdentity(), origins).isEmpty()) {
+        } else if (!RecordSession.listReadable(files, files.loadIdentity(), origins)
+                .isEmpty()) {
             return;
         }
         Identity hostKey = files.loadIdentity();
@@ -248,7 +249,8 @@ public final class StandbyCommand {
                 throw new IOException("the log does not accept the invitation: it was used or removed, or "
                         + Asn.format(invitation.getAsn()) + " was revoked; run 'hopproof standby add' again");
             }
-            session.submitHandover(origins, HostChanges.replaceHost(invited.getFingerprint(), new WriterKey(hostKey)), hostKey);
+            session.submitHandover(
+                    origins, HostChanges.replaceHost(invited.getFingerprint(), new WriterKey(hostKey)), hostKey);
         }
     }
 

@@ -168,7 +168,7 @@ class RestoreCommandTest extends MemberTestBase {
         stopNodes();
         run(formatRestore("new"));
         Map<Path, String> expected = readFiles("new");
-        for (String name : missingNames.split(" ")) {
+        for (String name : missingNames.split(" ", -1)) {
             FileTrees.delete(getPath("new/" + name));
         }
 

@@ -22,7 +22,9 @@ public final class ChangeFailedException extends RuntimeException {
     static ChangeFailedException createIndeterminate(int asn, RuntimeException refusal) {
         return new ChangeFailedException(
                 asn,
-                refusal instanceof ChangeFailedException failure ? failure.detail : String.valueOf(refusal.getMessage()),
+                refusal instanceof ChangeFailedException failure
+                        ? failure.detail
+                        : String.valueOf(refusal.getMessage()),
                 true);
     }
 

@@ -130,8 +130,7 @@ final class ChangeQueue {
     /** Fails {@code request} with {@code cause}, or as indeterminate if an earlier attempt may still commit it. */
     void refuseRequest(Request request, RuntimeException cause) {
         if (!request.isCharge() && requests.remove(request)) {
-            RuntimeException failure =
-                    isSent(request) ? ChangeFailedException.createIndeterminate(asn, cause) : cause;
+            RuntimeException failure = isSent(request) ? ChangeFailedException.createIndeterminate(asn, cause) : cause;
             results.add(() -> request.result.completeExceptionally(failure));
         }
     }

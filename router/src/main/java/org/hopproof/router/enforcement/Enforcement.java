@@ -150,7 +150,8 @@ public final class Enforcement implements AutoCloseable {
      *     host, so that its mode can be set before its first session
      */
     public static Change createModeChange(Mode mode, @Nullable String router) {
-        EnforcementSettings.Mode storedMode = mode == Mode.ENFORCE ? EnforcementSettings.Mode.ENFORCE : EnforcementSettings.Mode.REPORT_ONLY;
+        EnforcementSettings.Mode storedMode =
+                mode == Mode.ENFORCE ? EnforcementSettings.Mode.ENFORCE : EnforcementSettings.Mode.REPORT_ONLY;
         if (router == null) {
             return EnforcementChanges.setMode(storedMode);
         }
