@@ -42,6 +42,13 @@ abstract class SimulationTestBase {
         return Update.of(Role.OBSERVER, path);
     }
 
+    static List<Integer> listCitedEpochs(Result result) {
+        return IntStream.range(0, 2 * result.hopCount)
+                .filter(end -> (result.hopCodes[end / 2] >> (2 * (end % 2)) & 3) != 0)
+                .mapToObj(end -> result.epochs[end])
+                .toList();
+    }
+
     /** Advances the time until {@code condition} holds, and fails after {@code timeoutMillis}. */
     void waitUntil(int timeoutMillis, BooleanSupplier condition) {
         for (int millis = 0; !condition.getAsBoolean(); millis++) {

@@ -159,11 +159,4 @@ class UpdateBatchTest extends SimulationTestBase {
 
         assertThat(results.stream().map(result -> result.getHopType(0))).containsExactly(HopType.UNLISTED, HopType.UP);
     }
-
-    private static List<Integer> listCitedEpochs(Result result) {
-        return IntStream.range(0, 2 * result.hopCount)
-                .filter(end -> (result.hopCodes[end / 2] >> (2 * (end % 2)) & 3) != 0)
-                .mapToObj(end -> result.epochs[end])
-                .toList();
-    }
 }
