@@ -223,7 +223,9 @@ public final class LeakTracker implements AutoCloseable {
         }
         // Before anything reports a new incident, so that a crash neither loses it nor gives its id to another.
         List<Incident> started = incidents.takeStartedIncidents();
-        saveIncidents(started);
+        if (saveIncidents(started)) {
+            started.forEach(incidents.changedIncidents::remove);
+        }
         for (Incident incident : started) {
             Node node = evidenceSources.apply(incident);
             if (node != null) {
