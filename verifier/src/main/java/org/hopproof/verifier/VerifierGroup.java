@@ -11,7 +11,6 @@ import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.function.IntFunction;
-import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import org.hopproof.core.Labels;
@@ -79,21 +78,9 @@ public final class VerifierGroup {
         }
     }
 
-    /** Creates the verifier of {@code asn}, on a host that has all changes of its customers. */
+    /** Creates the verifier of {@code asn}. {@code commitmentsByEpoch} gives that network's own commitments. */
     public NetworkVerifier createVerifier(int asn, IntFunction<@Nullable OwnCommitment> commitmentsByEpoch) {
-        return createVerifier(asn, commitmentsByEpoch, () -> 0);
-    }
-
-    /**
-     * Creates the verifier of {@code asn}.
-     *
-     * @param commitmentsByEpoch gives that network's own commitments
-     * @param outOfSyncMillis gives the greatest age of a change of customers that they may lack, or 0 if the last sync of
-     *     the log showed the host in sync
-     */
-    public NetworkVerifier createVerifier(
-            int asn, IntFunction<@Nullable OwnCommitment> commitmentsByEpoch, LongSupplier outOfSyncMillis) {
-        return new NetworkVerifier(asn, new OwnPolicy(asn, commitmentsByEpoch, outOfSyncMillis), this);
+        return new NetworkVerifier(asn, new OwnPolicy(asn, commitmentsByEpoch), this);
     }
 
     /** Returns whether the event loop with {@code loopIndex} has a lookup or a question in flight. The read is racy. */

@@ -26,7 +26,10 @@ class LastAnswerTest extends SimulationTestBase {
             Result cached = router.verifyUpdate(createSealedPath(path));
 
             assertThat(first.verdict).isEqualTo(Verdict.VALID);
-            assertThat(first).usingRecursiveComparison().ignoringFields("epochs").isEqualTo(cached);
+            assertThat(first)
+                    .usingRecursiveComparison()
+                    .ignoringFields("epochs")
+                    .isEqualTo(cached);
             assertThat(listCitedEpochs(first)).isEqualTo(listCitedEpochs(cached));
         }
     }

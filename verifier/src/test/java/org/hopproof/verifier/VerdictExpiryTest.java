@@ -3,7 +3,6 @@ package org.hopproof.verifier;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Map;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntFunction;
 import org.hopproof.core.path.Role;
 import org.hopproof.core.path.Update;
@@ -84,20 +83,14 @@ class VerdictExpiryTest extends SimulationTestBase {
     }
 
     /**
-     * The scan takes about 15 s. The host is excluded, or cut off from the log so that it cannot know of an exclusion,
-     * until it learns the change.
+     * The scan takes about 15 s. The host is cut off from the log until it learns the change.
      */
     @ParameterizedTest
-    @CsvSource({"0, true, false", "19000, true, true", "19000, false, true"})
-    void changeOfCustomersThatAStandbyLearnsLateEndsEveryLeakBefore30Seconds(
-            int delayMillis, boolean isLogReachable, boolean isAbortExpected) {
+    @CsvSource({"0, false", "19000, true"})
+    void changeOfCustomersThatAStandbyLearnsLateEndsEveryLeakBefore30Seconds(int delayMillis, boolean isAbortExpected) {
         SimulatedProver prover = federation.provers.get(LEAKER);
         federation.commitPolicy(new Policy(LEAKER, listAsns(WEST), NONE, listAsns(EAST)));
-        AtomicLong exclusionMillis = new AtomicLong(Long.MAX_VALUE);
-        NetworkVerifier standby = federation.group.createVerifier(
-                LEAKER,
-                epoch -> prover.findCommitment(epoch, federation.log.getDirectory()),
-                () -> Math.max(0, federation.nowMillis - exclusionMillis.get()));
+        NetworkVerifier standby = federation.createVerifier(LEAKER);
         LeakReports reports = new LeakReports(standby, "own");
         Router ownRouter = new Router(standby.createClient("own"), 0);
         federation.recordsQuestions = false;
@@ -107,13 +100,11 @@ class VerdictExpiryTest extends SimulationTestBase {
         }
         federation.advanceTime(3_000);
         federation.syncLog();
-        exclusionMillis.set(isLogReachable ? federation.nowMillis : Long.MAX_VALUE);
-        federation.isLogReachable = isLogReachable;
+        federation.isLogReachable = false;
         federation.advanceTime(delayMillis);
         assertThat(reports.resultsByRouteId.size()).isEqualTo(400_000);
 
         prover.replaceCustomers(new Policy(LEAKER, listAsns(WEST), NONE, NONE));
-        exclusionMillis.set(Long.MAX_VALUE);
         federation.isLogReachable = true;
         federation.syncLog();
         federation.clockReadMicros = 250;

@@ -2,7 +2,6 @@ package org.hopproof.verifier.evaluation;
 
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.util.function.IntFunction;
-import java.util.function.LongSupplier;
 import org.hopproof.core.commitment.OwnCommitment;
 import org.hopproof.core.policy.Policy;
 import org.hopproof.core.policy.Relation;
@@ -77,21 +76,14 @@ public final class OwnPolicy {
 
     private final int asn;
     private final IntFunction<@Nullable OwnCommitment> commitmentsByEpoch;
-    private final LongSupplier outOfSyncMillis;
 
     // Caches. A race only repeats their computation.
     private int directoryIndex = -1;
     private volatile @Nullable Snapshot snapshot;
 
-    public OwnPolicy(int asn, IntFunction<@Nullable OwnCommitment> commitmentsByEpoch, LongSupplier outOfSyncMillis) {
+    public OwnPolicy(int asn, IntFunction<@Nullable OwnCommitment> commitmentsByEpoch) {
         this.asn = asn;
         this.commitmentsByEpoch = commitmentsByEpoch;
-        this.outOfSyncMillis = outOfSyncMillis;
-    }
-
-    /** Returns the greatest age of a change that a later {@link #findSnapshot} may lack, or 0 if the host is in sync. */
-    public long getOutOfSyncMillis() {
-        return outOfSyncMillis.getAsLong();
     }
 
     /** Returns the commitment that {@code directory} shows as current, or null when the node cannot open it. */

@@ -186,8 +186,8 @@ final class RouteRefresher {
 
     private OwnPolicy.@Nullable Snapshot lastSnapshot;
 
-    /** {@link #lastSnapshot} has every change that was acknowledged before this time. */
-    private int lastSnapshotMillis;
+    /** Whether nothing was due or scheduled at the last {@link #startScanIfDue}, or has been since. */
+    private boolean isIdle;
 
     private int lastOutcomeCount;
     private boolean wasLogUsable;
@@ -225,7 +225,6 @@ final class RouteRefresher {
         failedPaths = new RetryQueue(paths, RETRY);
         tokenlessPaths = new RetryQueue(paths, LACKS_TOKEN);
         postponedPaths = new RetryQueue(paths, POSTPONED);
-        lastSnapshotMillis = readOwnSyncMillis();
         lastSnapshot = ownPolicy.findSnapshot(log.getDirectory());
         wasLogUsable = log.isUsable();
     }
@@ -273,12 +272,12 @@ final class RouteRefresher {
     }
 
     /**
-     * Follows {@link #refreshAllPaths}. A standby may learn an own change 20 s late, so its deadline counts from {@link
-     * #lastSnapshotMillis}, and no epoch's expiry may prolong it.
+     * Follows {@link #refreshAllPaths}. A host learns an own change with a sync, which may come 25 s late. So the deadline
+     * counts from {@code lastSyncMillis}, and no epoch's expiry may prolong it.
      */
-    private void recordOwnChange(Policy previousPolicy) {
+    private void recordOwnChange(Policy previousPolicy, int lastSyncMillis) {
         Changes changes = Objects.requireNonNull(waitingChanges);
-        int remainingMillis = DEADLINE_MILLIS - (wasLogUsable ? getNowMillis() - lastSnapshotMillis : 0);
+        int remainingMillis = DEADLINE_MILLIS - (wasLogUsable ? getNowMillis() - lastSyncMillis : 0);
         changes.deadline.setIfEarlier(getNowMillis() + remainingMillis);
         if (changes.previousPolicy == null) {
             changes.previousPolicy = previousPolicy;
@@ -287,25 +286,22 @@ final class RouteRefresher {
         }
     }
 
-    /** Returns a time before which the next snapshot has every acknowledged change. An exclusion shows only in the log. */
-    private int readOwnSyncMillis() {
-        long outOfSyncMillis = Math.min(ownPolicy.getOutOfSyncMillis(), DEADLINE_MILLIS);
-        return (int) Math.min(log.getSyncMillis(), log.getNowMillis() - outOfSyncMillis);
-    }
-
     /** Retries a path that lacks a link token or a peer claim. It waits twice as long while the cache gets no new answer. */
     void scheduleTokenRetry(int pathId) {
+        isIdle = false;
         tokenlessPaths.addPath(pathId);
         tokenTimer.setIfEarlier(getNowMillis() + TOKEN_RETRY_INTERVAL_MILLIS);
     }
 
     void scheduleRetry(int pathId) {
+        isIdle = false;
         failedPaths.addPath(pathId);
         retryTimer.setIfEarlier(getNowMillis() + RETRY_INTERVAL_MILLIS);
     }
 
     /** Makes sure that a scan ends the path's old verdict at its expiry. */
     void scheduleExpiry(int pathId) {
+        isIdle = false;
         if (paths.hasFlag(pathId, DECIDED)) {
             expiryTimer.setIfEarlier(paths.getExpiryMillis(pathId) + EXPIRY_RESOLUTION_MILLIS);
         }
@@ -313,6 +309,7 @@ final class RouteRefresher {
 
     /** Retries a refused path as soon as the event loop has spare capacity, so that it does not prolong an overload. */
     void postponeRetry(int pathId) {
+        isIdle = false;
         postponedPaths.addPath(pathId);
     }
 
@@ -397,11 +394,15 @@ final class RouteRefresher {
         return workUnits;
     }
 
-    /** Starts the scans and retries that are due. {@code expiryScanMillis} is the estimate for all tables of the event loop. */
+    /**
+     * Starts the scans and retries that are due.
+     *
+     * @param expiryScanMillis the estimate for all tables of the event loop
+     * @param lastSyncMillis the sync that the last tick saw. The own policy then had every earlier change
+     */
     @SuppressWarnings("ReferenceEquality")
-    void startScanIfDue(long expiryScanMillis) {
+    void startScanIfDue(long expiryScanMillis, int lastSyncMillis) {
         int nowMillis = getNowMillis();
-        int snapshotMillis = readOwnSyncMillis();
         OwnPolicy.Snapshot snapshot = ownPolicy.findSnapshot(log.getDirectory());
         if (wasLogUsable && !log.isUsable()) {
             refreshAllPaths(STALE_LOG_SCAN_MILLIS);
@@ -410,10 +411,9 @@ final class RouteRefresher {
             refreshAllPaths(snapshot == null ? LOST_COMMITMENT_SCAN_MILLIS : DEADLINE_MILLIS);
         }
         if (snapshot != lastSnapshot && lastSnapshot != null) {
-            recordOwnChange(lastSnapshot.getPolicy());
+            recordOwnChange(lastSnapshot.getPolicy(), lastSyncMillis);
         }
         lastSnapshot = snapshot;
-        lastSnapshotMillis = snapshotMillis;
         wasLogUsable = log.isUsable();
         scanEstimateMillis = (int) Math.min(expiryScanMillis, DEADLINE_MILLIS);
         if (paths.getExpiringPathCount() == 0) {
@@ -449,6 +449,17 @@ final class RouteRefresher {
             tokenlessPaths.setDueCount(Integer.MAX_VALUE);
         }
         postponedPaths.setDueCount(scheduler.hasSpareCapacity() ? Integer.MAX_VALUE : MIN_POSTPONED_COUNT);
+        isIdle = wasLogUsable
+                && waitingChanges == null
+                && !isScanning()
+                && paths.getExpiringPathCount() == 0
+                && !(deferredTimer.isSet || retryTimer.isSet || tokenTimer.isSet);
+    }
+
+    /** Returns whether {@link #startScanIfDue} would do nothing, given a usable log and the own policy's {@code snapshot}. */
+    @SuppressWarnings("ReferenceEquality")
+    boolean isIdle(OwnPolicy.@Nullable Snapshot snapshot) {
+        return isIdle && snapshot == lastSnapshot;
     }
 
     /** Follows a change of the path ids. The running scans start again. */
@@ -639,6 +650,7 @@ final class RouteRefresher {
     }
 
     private Changes openChanges(int expiryMillis, int delayMillis) {
+        isIdle = false;
         if (waitingChanges == null || delayMillis == 0) {
             changeTimer.setIfEarlier(getNowMillis() + delayMillis);
         }

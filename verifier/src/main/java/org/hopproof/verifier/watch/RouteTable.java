@@ -105,6 +105,13 @@ public final class RouteTable extends PathSource {
     final WatchedPaths paths;
     final WatchedRoutes routes;
     final RouteRefresher refresher;
+
+    /** Whether routes have changed since the last tick that visited the table. */
+    boolean hasChanged;
+
+    /** The {@link RouteRefresher#getExpiryWorkUnits} at that tick. */
+    long expiryWorkUnits;
+
     private final WatchScheduler watcher;
     private final Listener listener;
     private LongSet requestedRouteIds = LongSets.EMPTY_SET;
@@ -155,6 +162,7 @@ public final class RouteTable extends PathSource {
         }
         querier.getCache().recordUse(watcher.log.getNowMillis());
         readView(watcher.log);
+        hasChanged = true;
         for (int index = start; index < end; index++) {
             QueuedUpdate update = updates[index];
             update.routeWithResult = NO_ROUTE;

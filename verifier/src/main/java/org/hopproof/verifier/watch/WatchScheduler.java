@@ -3,6 +3,7 @@ package org.hopproof.verifier.watch;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntCollection;
 import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ScheduledExecutorService;
@@ -27,6 +28,7 @@ import org.hopproof.verifier.path.PathEncoder;
  */
 public final class WatchScheduler {
     private static final int TICK_MILLIS = 50;
+    private static final int TICKS_PER_FULL_VISIT = 20;
 
     /** A refresh leaves most of the event loop to new updates, also while its code is not compiled. */
     private static final long SLICE_NANOS = TimeUnit.MICROSECONDS.toNanos(300);
@@ -67,6 +69,7 @@ public final class WatchScheduler {
     private final Supplier<AspaRecords> aspaSupplier;
     private final Set<RouteTable> tables = new ObjectLinkedOpenHashSet<>();
     private final ObjectLinkedOpenHashSet<RouteTable> scanningTables = new ObjectLinkedOpenHashSet<>();
+    private final List<RouteTable> dueTables = new ArrayList<>();
     private final ScanEstimator estimator = new ScanEstimator();
     private AspaRecords aspaRecords = AspaRecords.EMPTY;
     private boolean isTickScheduled;
@@ -81,6 +84,10 @@ public final class WatchScheduler {
     private long backlogMillis;
 
     private long tickMillis;
+    private int tickCount;
+
+    /** The sync that the last tick saw. */
+    private int lastSyncMillis;
 
     /** When the last pause ended. */
     private long resumeMillis;
@@ -123,6 +130,7 @@ public final class WatchScheduler {
     void addTable(RouteTable table) {
         if (tables.isEmpty()) {
             aspaRecords = aspaSupplier.get();
+            lastSyncMillis = readSyncMillis();
         }
         tables.add(table);
         scheduleTick();
@@ -164,23 +172,52 @@ public final class WatchScheduler {
             aspaRecords = newest;
         }
         abortLateTables();
-        long expiryWorkUnits = 0;
-        for (RouteTable table : tables) {
-            expiryWorkUnits += table.refresher.getExpiryWorkUnits();
-        }
+        long expiryWorkUnits = selectDueTables();
         long remainingWorkUnits = expiryWorkUnits;
-        for (RouteTable table : tables) {
+        for (RouteTable table : dueTables) {
             table.compactIfNeeded();
             table.endHoldsIfDue();
-            table.refresher.startScanIfDue(estimator.estimateMillis(expiryWorkUnits));
+            table.refresher.startScanIfDue(estimator.estimateMillis(expiryWorkUnits), lastSyncMillis);
             table.updateStaleMark();
             remainingWorkUnits += table.refresher.getRemainingWorkUnits(table.routes.getSize());
             if (table.refresher.isScanning()) {
                 scanningTables.add(table);
             }
         }
+        dueTables.clear();
+        lastSyncMillis = readSyncMillis();
         backlogMillis = estimator.estimateMillis(remainingWorkUnits);
         scheduleSlice();
+    }
+
+    /**
+     * Fills {@link #dueTables}, and returns the expiry work of all tables. A large router has thousands, nearly all idle.
+     * Those are visited only for a compaction.
+     */
+    @SuppressWarnings("ReferenceEquality")
+    private long selectDueTables() {
+        dueTables.clear();
+        boolean selectsAll = !log.isUsable() || ++tickCount % TICKS_PER_FULL_VISIT == 0;
+        long expiryWorkUnits = 0;
+        OwnPolicy policy = null;
+        OwnPolicy.Snapshot snapshot = null;
+        for (RouteTable table : tables) {
+            if (table.getOwnPolicy() != policy) {
+                policy = table.getOwnPolicy();
+                snapshot = policy.findSnapshot(log.getDirectory());
+            }
+            if (selectsAll || table.hasChanged || !table.refresher.isIdle(snapshot)) {
+                table.hasChanged = false;
+                table.expiryWorkUnits = table.refresher.getExpiryWorkUnits();
+                dueTables.add(table);
+            }
+            expiryWorkUnits += table.expiryWorkUnits;
+        }
+        return expiryWorkUnits;
+    }
+
+    private int readSyncMillis() {
+        return (int) Math.min(log.getSyncMillis(), log.getNowMillis());
     }
 
     /** Ending a session ends all its verdicts at once, whatever their number and the speed of the event loop. */
