@@ -214,9 +214,9 @@ public final class Directory {
         return commitments.locateLeaf(index, subject, subjectIndex, shapes, address);
     }
 
-    /** Returns whether {@code index} is in range, and {@link #getEpoch} is {@code epoch}. */
-    public boolean hasEpoch(int index, int epoch) {
-        return index < epochs.length && epochs[index] == epoch;
+    /** Returns {@link #getEpoch} of every index, for a loop that must not contain a call. */
+    public int[] getEpochs() {
+        return epochs;
     }
 
     /** Returns whether {@code index} is in range, and has a current commitment with a leaf for {@code subjectIndex}. */

@@ -121,6 +121,7 @@ public final class AnswerCache {
      */
     public void readHops(int[] asns, int offset, int hopCount, Directory directory, Result result) {
         long[] entries = table;
+        int[] currentEpochs = directory.getEpochs();
         byte[] codes = result.hopCodes;
         int[] epochs = result.epochs;
         int[] resultAsns = result.asns;
@@ -139,8 +140,8 @@ public final class AnswerCache {
             }
             epochs[2 * hop + 1] = LinkEnd.getEpoch(receiverWord);
             epochs[2 * hop] = LinkEnd.getEpoch(senderWord);
-            codes[hop] = HopCodes.getCode(LinkEnd.getCurrentAnswerCode(senderWord, directory)
-                    | LinkEnd.getCurrentAnswerCode(receiverWord, directory) << 2);
+            codes[hop] = HopCodes.getCode(LinkEnd.getCurrentAnswerCode(senderWord, currentEpochs)
+                    | LinkEnd.getCurrentAnswerCode(receiverWord, currentEpochs) << 2);
             sender = receiver;
         }
     }

@@ -44,10 +44,12 @@ public final class LinkEnd {
     }
 
     /** Returns the ordinal of the answer, or that of {@link Answer#NONE} when it is not from the current epoch. */
-    static int getCurrentAnswerCode(long word, Directory directory) {
+    static int getCurrentAnswerCode(long word, int[] currentEpochs) {
         int answer = (int) word & ANSWER_MASK;
+        int index = getIndex(word);
+        int epoch = getEpoch(word);
         // Another event loop may have written the word from a larger directory.
-        return answer != 0 && directory.hasEpoch(getIndex(word), getEpoch(word)) ? answer : 0;
+        return answer != 0 && index < currentEpochs.length && currentEpochs[index] == epoch ? answer : 0;
     }
 
     /** Returns the ordinal of the answer, of whichever epoch. */
@@ -56,7 +58,7 @@ public final class LinkEnd {
     }
 
     public static Answer getCurrentAnswer(long word, Directory directory) {
-        return ANSWERS[getCurrentAnswerCode(word, directory)];
+        return ANSWERS[getCurrentAnswerCode(word, directory.getEpochs())];
     }
 
     /** Returns why the last question failed, in any epoch. */
