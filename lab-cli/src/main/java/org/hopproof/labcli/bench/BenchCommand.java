@@ -23,6 +23,7 @@ import picocli.CommandLine.Spec;
         subcommands = {
             AdoptionCommand.class,
             InterfacesCommand.class,
+            ChangesCommand.class,
             CollusionCommand.class,
             FaultsCommand.class,
             HostOverloadCommand.class,

@@ -4,7 +4,7 @@ import java.util.Arrays;
 
 /** Percentiles of a set of latencies, in milliseconds. All are 0 for an empty set. */
 public record Latencies(int sampleCount, double medianMs, double p99Ms, double p999Ms, double maxMs) {
-    static Latencies summarize(long[] latencyNanos) {
+    public static Latencies summarize(long[] latencyNanos) {
         long[] sorted = latencyNanos.clone();
         Arrays.sort(sorted);
         return new Latencies(
