@@ -182,6 +182,15 @@ public final class Prover {
         return known.status() == StateStatus.READY && (committed == null || committed.getEpoch() < epoch);
     }
 
+    /** Returns whether a querier can get an answer about the unknown {@code epoch} sooner from another host. */
+    boolean hasOtherWriter(int epoch) {
+        CommittedPolicy written = pending;
+        NetworkState record = view.cached();
+        return (written == null || written.getEpoch() != epoch)
+                && record != null
+                && States.listHosts(record).size() > 1;
+    }
+
     public @Nullable CommittedPolicy findCurrent() {
         return current;
     }

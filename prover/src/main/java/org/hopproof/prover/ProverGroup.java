@@ -385,16 +385,15 @@ public final class ProverGroup implements QuestionHandler, Closeable {
                 prover.trees.setKeys(States.listKeys(record));
                 haveKeysChanged = true;
             }
-            boolean isFirstRecord = view.cached() != null && prover.getView().cached() == null;
+            NetworkState cached = view.cached();
+            NetworkState earlier = prover.getView().cached();
             prover.setView(view);
             if (record != null && previous != null && !record.getCredentials().equals(previous.getCredentials())) {
                 credentialVersion.incrementAndGet();
             }
-            if (isFirstRecord
-                    || haveKeysChanged
-                    || (record != null
-                            && previous != null
-                            && !record.getWritersList().equals(previous.getWritersList()))) {
+            if (haveKeysChanged
+                    || (cached != null
+                            && (earlier == null || !cached.getWritersList().equals(earlier.getWritersList())))) {
                 fileUpdater.requestUpdate();
             }
             prover.trees.update();

@@ -155,7 +155,7 @@ final class Responder {
                             && !state.queue.isFull(question.querier)
                     ? syncLog(prover, question.proverEpoch)
                     : null;
-            if (synced == null) {
+            if (synced == null || prover.hasOtherWriter(question.proverEpoch)) {
                 writer.writeRefusal(question.id, Refusal.UNAVAILABLE);
             } else {
                 Question copy = question.copy();

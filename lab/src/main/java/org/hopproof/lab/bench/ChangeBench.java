@@ -54,7 +54,14 @@ public final class ChangeBench {
     public record Row(String name, Latencies latency, int failedCount) {}
 
     /** @param lostCount the acknowledged changes that a later read lacks */
-    public record Report(int networkCount, long seed, int hubNeighborCount, int standbyCount, double startSeconds, List<Row> rows, int lostCount) {}
+    public record Report(
+            int networkCount,
+            long seed,
+            int hubNeighborCount,
+            int standbyCount,
+            double startSeconds,
+            List<Row> rows,
+            int lostCount) {}
 
     private record Addition(int asn, PolicyList list, int neighbor) {}
 
@@ -72,11 +79,14 @@ public final class ChangeBench {
         this.seed = seed;
         random = new SplittableRandom(seed);
         hub = Collections.max(policies, Comparator.comparingInt(policy -> policy.getNeighbors().length));
-        stubs = policies.stream().filter(policy -> policy.customers().length == 0 && policy.providers().length > 0).toList();
+        stubs = policies.stream()
+                .filter(policy -> policy.customers().length == 0 && policy.providers().length > 0)
+                .toList();
     }
 
     /** Each phase with a rate offers {@code changesPerSecond} for {@code seconds}, whatever the responses. */
-    public Report runInNewLab(LabOptions options, int changesPerSecond, int seconds) throws IOException, InterruptedException {
+    public Report runInNewLab(LabOptions options, int changesPerSecond, int seconds)
+            throws IOException, InterruptedException {
         if (topology.getSize() < hub.getNeighbors().length + 3L * changesPerSecond * seconds + 2 * WARM_UP_COUNT) {
             throw new BadInputException("the topology has too few networks for that many changes of one hub");
         }
@@ -97,14 +107,26 @@ public final class ChangeBench {
             String rate = changesPerSecond + "/s, ";
             rows.add(offerChanges(lab, rate + "stubs' providers", stubProvider, count, changesPerSecond));
             rows.add(offerChanges(lab, rate + "the hub's customers", hubCustomer, count, changesPerSecond));
-            rows.add(offerChanges(lab, rate + "half the hub's peers", () -> (random.nextBoolean() ? hubPeer : stubProvider).get(), count, changesPerSecond));
+            rows.add(offerChanges(
+                    lab,
+                    rate + "half the hub's peers",
+                    () -> (random.nextBoolean() ? hubPeer : stubProvider).get(),
+                    count,
+                    changesPerSecond));
             if (options.standbyCount > 0) {
                 try (Querier querier = new Querier(lab)) {
                     rows.addAll(querier.askAfterChanges("stub", this::drawStub));
                     rows.addAll(querier.askAfterChanges("hub", () -> hub));
                 }
             }
-            return new Report(topology.getMemberCount(), seed, hub.getNeighbors().length, options.standbyCount, startSeconds, rows, countLost(lab));
+            return new Report(
+                    topology.getMemberCount(),
+                    seed,
+                    hub.getNeighbors().length,
+                    options.standbyCount,
+                    startSeconds,
+                    rows,
+                    countLost(lab));
         }
     }
 
@@ -115,7 +137,9 @@ public final class ChangeBench {
     private Addition planAddition(Policy policy, PolicyList list) {
         while (true) {
             int neighbor = topology.getAsn(random.nextInt(topology.getSize()));
-            if (neighbor != policy.asn() && policy.getRelation(neighbor) == Relation.NONE && addedLinks.add(List.of(policy.asn(), neighbor))) {
+            if (neighbor != policy.asn()
+                    && policy.getRelation(neighbor) == Relation.NONE
+                    && addedLinks.add(List.of(policy.asn(), neighbor))) {
                 return new Addition(policy.asn(), list, neighbor);
             }
         }
@@ -142,7 +166,8 @@ public final class ChangeBench {
         return createRow(name, latencyNanos);
     }
 
-    private Row offerChanges(Lab lab, String name, Supplier<Addition> additions, int count, int rate) throws InterruptedException {
+    private Row offerChanges(Lab lab, String name, Supplier<Addition> additions, int count, int rate)
+            throws InterruptedException {
         ExecutorService senders = Executors.newCachedThreadPool();
         try {
             List<CompletableFuture<Long>> results = new ArrayList<>();
@@ -151,16 +176,19 @@ public final class ChangeBench {
                 Addition addition = additions.get();
                 long dueNanos = startNanos + TimeUnit.SECONDS.toNanos(index) / rate;
                 TimeUnit.NANOSECONDS.sleep(dueNanos - System.nanoTime());
-                results.add(CompletableFuture.supplyAsync(() -> sendChange(lab.getProfile(addition.asn), addition, dueNanos), senders));
+                results.add(CompletableFuture.supplyAsync(
+                        () -> sendChange(lab.getProfile(addition.asn), addition, dueNanos), senders));
             }
-            return createRow(name, results.stream().mapToLong(CompletableFuture::join).toArray());
+            return createRow(
+                    name, results.stream().mapToLong(CompletableFuture::join).toArray());
         } finally {
             senders.shutdown();
         }
     }
 
     private static Row createRow(String name, long[] latencyNanos) {
-        long[] successes = LongStream.of(latencyNanos).filter(nanos -> nanos >= 0).toArray();
+        long[] successes =
+                LongStream.of(latencyNanos).filter(nanos -> nanos >= 0).toArray();
         return new Row(name, Latencies.summarize(successes), latencyNanos.length - successes.length);
     }
 
@@ -207,7 +235,9 @@ public final class ChangeBench {
                 Thread.sleep(5 * PAUSE_MILLIS);
                 laterNanos[index] = askQuestion(policy);
             }
-            return List.of(createRow("question, " + kind + "'s new epoch", firstNanos), createRow("question, 250 ms later", laterNanos));
+            return List.of(
+                    createRow("question, " + kind + "'s new epoch", firstNanos),
+                    createRow("question, 250 ms later", laterNanos));
         }
 
         private long askQuestion(Policy policy) throws InterruptedException {

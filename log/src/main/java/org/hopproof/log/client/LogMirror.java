@@ -93,7 +93,7 @@ public final class LogMirror implements AutoCloseable {
         return forked.copy();
     }
 
-    /** Returns the pause between syncs, which keeps the whole federation near 2,000 syncs per second. */
+    /** Returns the time between periodic syncs, which keeps the whole federation near 2,000 syncs per second. */
     public static long getIntervalMillis(int hostCount) {
         return Math.max(MIN_INTERVAL_MILLIS, Math.min(MAX_INTERVAL_MILLIS, hostCount * 1000L / SYNCS_PER_SECOND));
     }
