@@ -15,8 +15,6 @@ import java.util.SplittableRandom;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
@@ -42,7 +40,7 @@ import org.hopproof.transport.QuestionSender;
 
 /**
  * Times policy changes through the HTTP API, each on a new TLS connection, and the first live question about a new epoch.
- * Every change adds one neighbor, so concurrent ones commute. Not thread-safe.
+ * No change is forced, so an epoch waits for a relay to have its bundle. Every change adds one neighbor, so concurrent ones commute. Not thread-safe.
  */
 public final class ChangeBench {
     private static final int QUERIER = (int) 4_200_000_000L;
@@ -99,20 +97,22 @@ public final class ChangeBench {
             int count = changesPerSecond * seconds;
             options.progress.accept("Changing policies");
             List<Row> rows = new ArrayList<>();
-            rows.add(offerChanges(lab, "warm-up, stubs' providers", stubProvider, WARM_UP_COUNT, 50));
+            rows.add(offerChanges(lab, "warm-up, stubs' providers", stubProvider, WARM_UP_COUNT, 50)
+                    .join());
             rows.add(repeatChange(lab, "a stub's customer", () -> planAddition(drawStub(), PolicyList.CUSTOMERS)));
             rows.add(repeatChange(lab, "a stub's provider", stubProvider));
             rows.add(repeatChange(lab, "the hub's customer", hubCustomer));
             rows.add(repeatChange(lab, "the hub's peer", hubPeer));
             String rate = changesPerSecond + "/s, ";
-            rows.add(offerChanges(lab, rate + "stubs' providers", stubProvider, count, changesPerSecond));
-            rows.add(offerChanges(lab, rate + "the hub's customers", hubCustomer, count, changesPerSecond));
-            rows.add(offerChanges(
-                    lab,
-                    rate + "half the hub's peers",
-                    () -> (random.nextBoolean() ? hubPeer : stubProvider).get(),
-                    count,
-                    changesPerSecond));
+            rows.add(offerChanges(lab, rate + "stubs' providers", stubProvider, count, changesPerSecond)
+                    .join());
+            rows.add(offerChanges(lab, rate + "the hub's customers", hubCustomer, count, changesPerSecond)
+                    .join());
+            CompletableFuture<Row> beside =
+                    offerChanges(lab, rate + "stubs beside that", stubProvider, count, changesPerSecond);
+            rows.add(offerChanges(lab, rate + "the hub's peers", hubPeer, count, changesPerSecond)
+                    .join());
+            rows.add(beside.join());
             if (options.standbyCount > 0) {
                 try (Querier querier = new Querier(lab)) {
                     rows.addAll(querier.askAfterChanges("stub", this::drawStub));
@@ -148,7 +148,7 @@ public final class ChangeBench {
     /** Returns the time from {@code dueNanos} to the acknowledgement, or -1 after a failure. */
     private long sendChange(ClientProfile profile, Addition addition, long dueNanos) {
         try {
-            new ApiClient(profile).changePolicy(new PolicyChange().add(addition.list, addition.neighbor));
+            new ApiClient(profile).sendPolicyChange(new PolicyChange().add(addition.list, addition.neighbor), false);
         } catch (IOException e) {
             return -1;
         }
@@ -166,24 +166,23 @@ public final class ChangeBench {
         return createRow(name, latencyNanos);
     }
 
-    private Row offerChanges(Lab lab, String name, Supplier<Addition> additions, int count, int rate)
-            throws InterruptedException {
-        ExecutorService senders = Executors.newCachedThreadPool();
-        try {
-            List<CompletableFuture<Long>> results = new ArrayList<>();
-            long startNanos = System.nanoTime();
-            for (int index = 0; index < count; index++) {
-                Addition addition = additions.get();
-                long dueNanos = startNanos + TimeUnit.SECONDS.toNanos(index) / rate;
-                TimeUnit.NANOSECONDS.sleep(dueNanos - System.nanoTime());
-                results.add(CompletableFuture.supplyAsync(
-                        () -> sendChange(lab.getProfile(addition.asn), addition, dueNanos), senders));
-            }
-            return createRow(
-                    name, results.stream().mapToLong(CompletableFuture::join).toArray());
-        } finally {
-            senders.shutdown();
+    /** Plans the changes at once, and sends each on a thread of its own when it is due. */
+    private CompletableFuture<Row> offerChanges(
+            Lab lab, String name, Supplier<Addition> additions, int count, int rate) {
+        List<CompletableFuture<Long>> results = new ArrayList<>();
+        long startNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(PAUSE_MILLIS);
+        for (int index = 0; index < count; index++) {
+            Addition addition = additions.get();
+            long dueNanos = startNanos + TimeUnit.SECONDS.toNanos(index) / rate;
+            results.add(CompletableFuture.supplyAsync(
+                    () -> sendChange(lab.getProfile(addition.asn), addition, dueNanos),
+                    CompletableFuture.delayedExecutor(
+                            dueNanos - System.nanoTime(), TimeUnit.NANOSECONDS, task -> new Thread(task).start())));
         }
+        return CompletableFuture.allOf(results.toArray(CompletableFuture<?>[]::new))
+                .thenApply(done -> createRow(
+                        name,
+                        results.stream().mapToLong(CompletableFuture::join).toArray()));
     }
 
     private static Row createRow(String name, long[] latencyNanos) {
