@@ -46,6 +46,9 @@ public final class ChangeBench {
     private static final int QUERIER = (int) 4_200_000_000L;
     private static final int WARM_UP_COUNT = 200;
     private static final int SINGLE_COUNT = 50;
+    /** Relays limit the rate of each network's bundles, so the hub commits few epochs. */
+    private static final int HUB_EPOCH_COUNT = 6;
+
     private static final int PAUSE_MILLIS = 50;
 
     /** @param failedCount the changes that were not acknowledged, or the questions that got no answer */
@@ -85,7 +88,7 @@ public final class ChangeBench {
     /** Each phase with a rate offers {@code changesPerSecond} for {@code seconds}, whatever the responses. */
     public Report runInNewLab(LabOptions options, int changesPerSecond, int seconds)
             throws IOException, InterruptedException {
-        if (topology.getSize() < hub.getNeighbors().length + 3L * changesPerSecond * seconds + 2 * WARM_UP_COUNT) {
+        if (topology.getSize() < hub.getNeighbors().length + 2L * changesPerSecond * seconds + 2 * WARM_UP_COUNT) {
             throw new BadInputException("the topology has too few networks for that many changes of one hub");
         }
         long startNanos = System.nanoTime();
@@ -93,30 +96,29 @@ public final class ChangeBench {
             double startSeconds = (System.nanoTime() - startNanos) / 1e9;
             Supplier<Addition> stubProvider = () -> planAddition(drawStub(), PolicyList.PROVIDERS);
             Supplier<Addition> hubCustomer = () -> planAddition(hub, PolicyList.CUSTOMERS);
-            Supplier<Addition> hubPeer = () -> planAddition(hub, PolicyList.PEERS);
+            
             int count = changesPerSecond * seconds;
             options.progress.accept("Changing policies");
             List<Row> rows = new ArrayList<>();
             rows.add(offerChanges(lab, "warm-up, stubs' providers", stubProvider, WARM_UP_COUNT, 50)
                     .join());
-            rows.add(repeatChange(lab, "a stub's customer", () -> planAddition(drawStub(), PolicyList.CUSTOMERS)));
-            rows.add(repeatChange(lab, "a stub's provider", stubProvider));
-            rows.add(repeatChange(lab, "the hub's customer", hubCustomer));
-            rows.add(repeatChange(lab, "the hub's peer", hubPeer));
+            rows.add(repeatChange(lab, "a stub's customer", () -> planAddition(drawStub(), PolicyList.CUSTOMERS), SINGLE_COUNT));
+            rows.add(repeatChange(lab, "a stub's provider", stubProvider, SINGLE_COUNT));
+            rows.add(repeatChange(lab, "the hub's customer", hubCustomer, SINGLE_COUNT));
+            rows.add(repeatChange(lab, "the hub's peer", () -> planAddition(hub, PolicyList.PEERS), HUB_EPOCH_COUNT));
             String rate = changesPerSecond + "/s, ";
             rows.add(offerChanges(lab, rate + "stubs' providers", stubProvider, count, changesPerSecond)
                     .join());
-            rows.add(offerChanges(lab, rate + "the hub's customers", hubCustomer, count, changesPerSecond)
-                    .join());
+            
             CompletableFuture<Row> beside =
                     offerChanges(lab, rate + "stubs beside that", stubProvider, count, changesPerSecond);
-            rows.add(offerChanges(lab, rate + "the hub's peers", hubPeer, count, changesPerSecond)
+            rows.add(offerChanges(lab, rate + "the hub's customers", hubCustomer, count, changesPerSecond)
                     .join());
             rows.add(beside.join());
             if (options.standbyCount > 0) {
                 try (Querier querier = new Querier(lab)) {
-                    rows.addAll(querier.askAfterChanges("stub", this::drawStub));
-                    rows.addAll(querier.askAfterChanges("hub", () -> hub));
+                    rows.addAll(querier.askAfterChanges("stub", this::drawStub, SINGLE_COUNT));
+                    rows.addAll(querier.askAfterChanges("hub", () -> hub, HUB_EPOCH_COUNT));
                 }
             }
             return new Report(
@@ -156,9 +158,9 @@ public final class ChangeBench {
         return System.nanoTime() - dueNanos;
     }
 
-    private Row repeatChange(Lab lab, String name, Supplier<Addition> additions) throws InterruptedException {
-        long[] latencyNanos = new long[SINGLE_COUNT];
-        for (int index = 0; index < SINGLE_COUNT; index++) {
+    private Row repeatChange(Lab lab, String name, Supplier<Addition> additions, int count) throws InterruptedException {
+ long[] latencyNanos = new long[count];
+ for (int index = 0; index < count; index++) {
             Addition addition = additions.get();
             latencyNanos[index] = sendChange(lab.getProfile(addition.asn), addition, System.nanoTime());
             Thread.sleep(PAUSE_MILLIS);
@@ -224,13 +226,13 @@ public final class ChangeBench {
         }
 
         /** A standby makes each change, so the first host, which queriers prefer, learns of it from the log. */
-        List<Row> askAfterChanges(String kind, Supplier<Policy> networks) throws InterruptedException {
-            long[] firstNanos = new long[SINGLE_COUNT];
-            long[] laterNanos = new long[SINGLE_COUNT];
-            for (int index = 0; index < SINGLE_COUNT; index++) {
+        List<Row> askAfterChanges(String kind, Supplier<Policy> networks, int count) throws InterruptedException {
+ long[] firstNanos = new long[count];
+ long[] laterNanos = new long[count];
+ for (int index = 0; index < count; index++) {
                 Policy policy = networks.get();
-                sendChange(getLastProfile(lab, policy.asn()), planAddition(policy, PolicyList.PEERS), 0);
-                firstNanos[index] = askQuestion(policy);
+                long changeNanos = sendChange(getLastProfile(lab, policy.asn()), planAddition(policy, PolicyList.PEERS), System.nanoTime());
+firstNanos[index] = changeNanos < 0 ? -1 : askQuestion(policy);
                 Thread.sleep(5 * PAUSE_MILLIS);
                 laterNanos[index] = askQuestion(policy);
             }
