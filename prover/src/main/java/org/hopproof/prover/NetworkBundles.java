@@ -99,9 +99,12 @@ final class NetworkBundles {
         CompletableFuture<Void> stored = new CompletableFuture<>();
         offer.whenSent().thenRun(() -> pollOffer(offer, stored));
         return stored.orTimeout(STORE_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS)
-                .exceptionallyCompose(timeout -> CompletableFuture.failedFuture(new IOException(
-                        "no relay has stored the new epoch's sealed answers in " + STORE_TIMEOUT_MILLIS / 1000
-                                + " s, and verifiers would lose the present ones; the relays may be down, or limit this network after many epochs. Try again later, or use --force")));
+                .exceptionallyCompose(
+                        timeout -> CompletableFuture.failedFuture(
+                                new IOException(
+                                        "no relay has stored the new epoch's sealed answers in "
+                                                + STORE_TIMEOUT_MILLIS / 1000
+                                                + " s, and verifiers would lose the present ones; the relays may be down, or limit this network after many epochs. Try again later, or use --force")));
     }
 
     private static void pollOffer(BundlePublisher.Offer offer, CompletableFuture<Void> stored) {

@@ -96,20 +96,21 @@ public final class ChangeBench {
             double startSeconds = (System.nanoTime() - startNanos) / 1e9;
             Supplier<Addition> stubProvider = () -> planAddition(drawStub(), PolicyList.PROVIDERS);
             Supplier<Addition> hubCustomer = () -> planAddition(hub, PolicyList.CUSTOMERS);
-            
+
             int count = changesPerSecond * seconds;
             options.progress.accept("Changing policies");
             List<Row> rows = new ArrayList<>();
             rows.add(offerChanges(lab, "warm-up, stubs' providers", stubProvider, WARM_UP_COUNT, 50)
                     .join());
-            rows.add(repeatChange(lab, "a stub's customer", () -> planAddition(drawStub(), PolicyList.CUSTOMERS), SINGLE_COUNT));
+            rows.add(repeatChange(
+                    lab, "a stub's customer", () -> planAddition(drawStub(), PolicyList.CUSTOMERS), SINGLE_COUNT));
             rows.add(repeatChange(lab, "a stub's provider", stubProvider, SINGLE_COUNT));
             rows.add(repeatChange(lab, "the hub's customer", hubCustomer, SINGLE_COUNT));
             rows.add(repeatChange(lab, "the hub's peer", () -> planAddition(hub, PolicyList.PEERS), HUB_EPOCH_COUNT));
             String rate = changesPerSecond + "/s, ";
             rows.add(offerChanges(lab, rate + "stubs' providers", stubProvider, count, changesPerSecond)
                     .join());
-            
+
             CompletableFuture<Row> beside =
                     offerChanges(lab, rate + "stubs beside that", stubProvider, count, changesPerSecond);
             rows.add(offerChanges(lab, rate + "the hub's customers", hubCustomer, count, changesPerSecond)
@@ -158,9 +159,10 @@ public final class ChangeBench {
         return System.nanoTime() - dueNanos;
     }
 
-    private Row repeatChange(Lab lab, String name, Supplier<Addition> additions, int count) throws InterruptedException {
- long[] latencyNanos = new long[count];
- for (int index = 0; index < count; index++) {
+    private Row repeatChange(Lab lab, String name, Supplier<Addition> additions, int count)
+            throws InterruptedException {
+        long[] latencyNanos = new long[count];
+        for (int index = 0; index < count; index++) {
             Addition addition = additions.get();
             latencyNanos[index] = sendChange(lab.getProfile(addition.asn), addition, System.nanoTime());
             Thread.sleep(PAUSE_MILLIS);
@@ -227,12 +229,13 @@ public final class ChangeBench {
 
         /** A standby makes each change, so the first host, which queriers prefer, learns of it from the log. */
         List<Row> askAfterChanges(String kind, Supplier<Policy> networks, int count) throws InterruptedException {
- long[] firstNanos = new long[count];
- long[] laterNanos = new long[count];
- for (int index = 0; index < count; index++) {
+            long[] firstNanos = new long[count];
+            long[] laterNanos = new long[count];
+            for (int index = 0; index < count; index++) {
                 Policy policy = networks.get();
-                long changeNanos = sendChange(getLastProfile(lab, policy.asn()), planAddition(policy, PolicyList.PEERS), System.nanoTime());
-firstNanos[index] = changeNanos < 0 ? -1 : askQuestion(policy);
+                long changeNanos = sendChange(
+                        getLastProfile(lab, policy.asn()), planAddition(policy, PolicyList.PEERS), System.nanoTime());
+                firstNanos[index] = changeNanos < 0 ? -1 : askQuestion(policy);
                 Thread.sleep(5 * PAUSE_MILLIS);
                 laterNanos[index] = askQuestion(policy);
             }

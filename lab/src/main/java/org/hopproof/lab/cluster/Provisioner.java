@@ -252,7 +252,8 @@ public record Provisioner(
 
     private NetworkState createRecord(HostSpec host, int asn, Map<Fingerprint, Writer> writers, Writer recoveryKey) {
         NetworkState.Builder record = host.createEmptyRecord(asn).toBuilder();
-        host.listHosts(asn).forEach(endpoint -> record.addWriters(writers.get(endpoint.fingerprint())));
+        host.listHosts(asn)
+                .forEach(endpoint -> record.addWriters(Objects.requireNonNull(writers.get(endpoint.fingerprint()))));
         return PolicyChanges.replacePolicy(
                 record.addWriters(recoveryKey).build(),
                 Objects.requireNonNull(topology.getPolicy(topology.findIndex(asn))),
