@@ -1,5 +1,7 @@
 package org.hopproof.cli.routers;
 
+import org.hopproof.router.facts.RouteFilter;
+import org.hopproof.router.filters.FilterFormat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.util.ArrayList;
@@ -8,6 +10,11 @@ import java.util.List;
 /** A {@link BorderRouter} that runs BIRD. */
 final class BirdRouter extends BorderRouter {
     private static final String CLIENT = "birdc -s router.ctl ";
+
+    @FunctionalInterface
+    interface Starter {
+        void startDaemon() throws IOException;
+    }
 
     private String pid = "";
 
@@ -42,7 +49,26 @@ final class BirdRouter extends BorderRouter {
             namespace.writeFile("hopproof-tokens.conf", Files.readString(lab.getTokenFile("bird")));
         }
         namespace.writeFile("bird.conf", config.toString());
-        startDaemon("");
+        if (spec.isFiltering()) {
+            startFiltering(lab, namespace, kind, managementAddress, () -> startDaemon(""));
+        } else {
+            startDaemon("");
+        }
+    }
+
+    /** Gives the daemon that {@code starter} starts its facts: over RTR in BIRD 3, and by a watcher in BIRD 2. */
+    static void startFiltering(RouterLab lab, Namespace router, RouterKind kind, String address, Starter starter)
+            throws IOException {
+        router.writeFile(
+                "bird-rtr.conf",
+                kind.isCurrent()
+                        ? RouterLab.readShippedFile("filtering/bird-rtr.conf")
+                        : FilterFormat.BIRD.formatFilter(RouteFilter.EMPTY));
+        starter.startDaemon();
+        if (!kind.isCurrent()) {
+            router.waitForOutput(CLIENT + "show status", "up and running");
+            lab.startFilterWatcher(router, address, "bird", "cat >bird-rtr.conf; " + CLIENT + "configure");
+        }
     }
 
     /** In a confederation, puts the sessions with the node and the other routers into the router's member AS. */
@@ -110,7 +136,7 @@ final class BirdRouter extends BorderRouter {
             config.append("protocol bgp from route_server { neighbor %s as %d; }\n".formatted(address, neighbor.asn));
             return;
         }
-        boolean hasAlias = neighbor.isLinkLocal() && !spec.isPlain();
+        boolean hasAlias = neighbor.isLinkLocal() && spec.takesRejections();
         String filters =
                 "import filter { import_route(%1$d, HOPPROOF_%2$s, %3$d); %4$s accept; }; export filter { export_route(%1$d, %5$b); };"
                         .formatted(

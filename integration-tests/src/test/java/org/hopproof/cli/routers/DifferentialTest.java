@@ -140,6 +140,9 @@ class DifferentialTest {
                 false,
                 List.of("", "", "")),
 
+        /** The routers deny leaks on import. FRR 8 cannot, because it no longer reports a denied route. */
+        IMPORT_FILTERS(Topology.FULL_MESH, "--hosts 1" + RouterLab.FILTERING_OPTIONS, false, false, List.of("", "", "restart", "")),
+
         /** Unlike {@link #GRACEFUL_RESTART}, it kills FRR's bgpd without suspending it first. */
         RESTART_WITHOUT_PAUSE(Topology.FULL_MESH, "--hosts 1", false, true, List.of("", KILL_ROUTER));
 
@@ -159,7 +162,7 @@ class DifferentialTest {
                 boolean hasStandbySession,
                 boolean hasGracefulRestart,
                 List<String> faults) {
-            spec = new NetworkSpec(NetworkSpec.Source.SHIPPED, topology, hasStandbySession, hasGracefulRestart);
+            spec = new NetworkSpec(labOptions.contains(RouterLab.FILTERING_OPTIONS) ? NetworkSpec.Source.FILTERING : NetworkSpec.Source.SHIPPED, topology, hasStandbySession, hasGracefulRestart);
             this.labOptions = labOptions;
             this.faults = faults;
         }
@@ -171,6 +174,7 @@ class DifferentialTest {
         boolean appliesTo(RouterKind kind) {
             return switch (this) {
                 case UNRESOLVABLE_NEXT_HOP -> kind.isBird();
+                case IMPORT_FILTERS -> kind != RouterKind.FRR;
                 case AS_SET_AGGREGATE,
                         AGGREGATE_WITH_OWN_MAP,
                         QUEUED_WITHDRAWALS,

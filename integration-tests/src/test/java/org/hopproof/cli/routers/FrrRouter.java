@@ -46,6 +46,10 @@ final class FrrRouter extends BorderRouter {
                 """);
         List<String> pids = startDaemons(namespace, kind, setMemberAsn(config.toString()));
         bgpPid = pids.get(pids.size() - 1);
+        if (spec.isFiltering()) {
+            lab.startFilterWatcher(
+                    namespace, managementAddress, "frr", "cat >filter.frr; " + kind.formatCommand("vtysh -f filter.frr"));
+        }
     }
 
     /** In a confederation, puts the router and its sessions with the node and over iBGP into its member AS. */
@@ -163,13 +167,14 @@ final class FrrRouter extends BorderRouter {
                     """
                      address-family ipv%1$d unicast
                       neighbor %2$s activate
+                      %5$sneighbor %2$s soft-reconfiguration inbound
                       neighbor %2$s route-map FROM-%3$d in
                       neighbor %2$s route-map TO-%4$s out
                      exit-address-family
-                    """.formatted(version, peerName, neighbor.asn, neighbor.isCustomer() ? "CUSTOMER" : "OTHERS"));
+                    """.formatted(version, peerName, neighbor.asn, neighbor.isCustomer() ? "CUSTOMER" : "OTHERS", spec.isFiltering() ? "" : "! "));
         }
         config.append("exit\n");
-        if (neighbor.isLinkLocal() && !spec.isPlain()) {
+        if (neighbor.isLinkLocal() && spec.takesRejections()) {
             config.append("ipv6 route fd00:7908::%x/128 %s %s\n"
                     .formatted(neighbor.hostNumber, neighbor.getAddress(index), peerName));
         }
@@ -188,7 +193,9 @@ final class FrrRouter extends BorderRouter {
                  on-match next
                 route-map FROM-%1$d permit 20
                 """.formatted(neighbor.asn, neighbor.role));
-        if (!spec.isPlain()) {
+        if (spec.isFiltering()) {
+            config.append(" call HOPPROOF-IMPORT-" + neighbor.asn + "\n");
+        } else if (!spec.isPlain()) {
             config.append(" set large-community 64510:%s additive\n call HOPPROOF-IMPORT-%d\n"
                     .formatted(
                             neighbor.isLinkLocal() ? "9236:" + neighbor.hostNumber : "9235:" + neighbor.asn,

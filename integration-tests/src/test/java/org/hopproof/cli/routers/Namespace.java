@@ -92,6 +92,13 @@ final class Namespace implements AutoCloseable {
                 .strip();
     }
 
+    /** As {@link #startProgram(String, String)}, but the program has the network of {@code networkOwner}. */
+    String startProgram(String name, String command, Namespace networkOwner) throws IOException {
+        ProcessBuilder builder = createProcess(command + " >>" + name + ".log 2>&1 </dev/null & echo $!");
+        builder.command().set(builder.command().indexOf("--net"), "--net=/proc/" + networkOwner.initPid + "/ns/net");
+        return readOutput(builder).strip();
+    }
+
     /** Sends {@code signal} to a process from {@link #startProgram}, and waits for its end. */
     void stopProgram(String pid, String signal) throws IOException {
         runScript("kill -%1$s %2$s; while grep -qs '^State:.[^Z]' /proc/%2$s/status; do sleep 0.1; done"

@@ -1,5 +1,8 @@
 package org.hopproof.cli.routers;
 
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.BiConsumer;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Collection;
@@ -18,13 +21,15 @@ import org.hopproof.formats.bgp.OpenMessage;
 final class Neighbors implements AutoCloseable {
     private static final String CLIENT = "birdc -s neighbors.ctl ";
     private static final Pattern ROUTE_LINE = Pattern.compile("^([0-9a-f.:]+/\\d+)? +\\w+ \\[(\\w+) .*");
-    private static final Pattern ATTRIBUTE_LINE = Pattern.compile("\tBGP\\.(as_path|community|large_community): (.*)");
 
     private final Namespace namespace;
     private int routerCount;
 
     /** Set before {@link #start}: the peer of router 0 sends an off-link global next hop beside its link-local one. */
     boolean hasOffLinkNextHop;
+
+    /** Set before {@link #start}: every session takes several paths, and the next hops of the other links. */
+    boolean areRouteServerClients;
 
     Neighbors(Path directory) throws IOException {
         namespace = new Namespace(directory);
@@ -94,6 +99,7 @@ final class Neighbors implements AutoCloseable {
             if (hasOffLinkNextHop && routerIndex == 0 && neighbor == Neighbor.PEER && version == 6) {
                 options = "next hop address 2001:db8:99::1;";
             }
+            options += areRouteServerClients ? "add paths rx; gateway recursive;" : "";
             channels.append(
                     "ipv%1$d { table %2$s_%1$d; import all; export where source = RTS_STATIC; next hop self; %3$s };"
                             .formatted(version, name, options));
@@ -166,21 +172,35 @@ final class Neighbors implements AutoCloseable {
     /** Returns the AS path and the communities of each received route, by "prefix to session". */
     Map<String, String> readReceivedRoutes() throws IOException {
         Map<String, String> routes = new TreeMap<>();
+        readAttributes(
+                "as_path|community|large_community",
+                (key, value) -> routes.merge(key, value, (first, second) -> (first + " " + second).strip()));
+        return routes;
+    }
+
+    private void readAttributes(String namePattern, BiConsumer<String, String> consumer) throws IOException {
+        Pattern attributeLine = Pattern.compile("\tBGP\\.(" + namePattern + "): (.*)");
         String prefix = "";
         String key = "";
         for (String line : namespace
                 .runScript(CLIENT + "show route table all all where source = RTS_BGP")
                 .split("\n", -1)) {
             Matcher route = ROUTE_LINE.matcher(line);
-            Matcher attribute = ATTRIBUTE_LINE.matcher(line);
+            Matcher attribute = attributeLine.matcher(line);
             if (route.matches()) {
                 prefix = route.group(1) == null ? prefix : route.group(1);
                 key = prefix + " to " + route.group(2);
             } else if (attribute.matches()) {
-                routes.merge(key, attribute.group(2).strip(), (first, second) -> (first + " " + second).strip());
+                consumer.accept(key, attribute.group(2).strip());
             }
         }
-        return routes;
+    }
+
+    /** Returns the AS paths of the received routes, by "prefix to session". */
+    Map<String, Set<String>> readReceivedPaths() throws IOException {
+        Map<String, Set<String>> paths = new TreeMap<>();
+        readAttributes("as_path", (key, path) -> paths.computeIfAbsent(key, unused -> new TreeSet<>()).add(path));
+        return paths;
     }
 
     /** Returns the state of each session, and the sent and received routes of {@code prefixes}. */

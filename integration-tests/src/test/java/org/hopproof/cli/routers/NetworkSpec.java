@@ -17,6 +17,9 @@ record NetworkSpec(Source source, Topology topology, boolean hasStandbySession, 
     enum Source {
         SHIPPED,
 
+        /** The shipped ones that deny leaks on import: over RTR in BIRD 3, and otherwise with a generated filter. */
+        FILTERING,
+
         /** Those that version 0.2.0 shipped, which have no route server. */
         PREVIOUS_RELEASE,
 
@@ -35,9 +38,19 @@ record NetworkSpec(Source source, Topology topology, boolean hasStandbySession, 
         return source == Source.PLAIN;
     }
 
+    boolean isFiltering() {
+        return source == Source.FILTERING;
+    }
+
+    /** Returns whether the node returns copies of routes, for which a link-local neighbor needs an alias. */
+    boolean takesRejections() {
+        return !isPlain() && !isFiltering();
+    }
+
     String readConfiguration(String name) throws IOException {
         return switch (source) {
             case SHIPPED -> RouterLab.readShippedFile(name);
+            case FILTERING -> RouterLab.readShippedFile("filtering/" + name);
             case PREVIOUS_RELEASE -> RouterLab.readResource("release-0.2.0/" + name);
             case RELEASE_0_3_0 -> RouterLab.readResource("release-0.3.0/" + name);
             case PLAIN -> RouterLab.readResource("plain-" + name);

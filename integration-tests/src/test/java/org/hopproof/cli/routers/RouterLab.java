@@ -31,6 +31,12 @@ import org.hopproof.router.bgp.BgpSettings;
 final class RouterLab implements AutoCloseable {
     static final String NODE_ADDRESS = "192.0.2.2";
     static final String NODE_IPV6_ADDRESS = "2001:db8:a::2";
+
+    /** The lab options for routers that deny leaks on import. */
+    static final String FILTERING_OPTIONS = Stream.of(NODE_ADDRESS, "[" + NODE_IPV6_ADDRESS + "]", "127.0.0.1")
+            .map(address -> " --rtr-listen '%1$s:7908' --bmp-listen '%1$s:11019'".formatted(address))
+            .collect(Collectors.joining());
+
     static final String STANDBY_ADDRESS = "192.0.2.3";
     private static final int FIRST_ROUTER = 10;
     private static final int MAX_ROUTER_COUNT = 12;
@@ -147,12 +153,27 @@ final class RouterLab implements AutoCloseable {
      * Returns standard output alone; standard error, where the JVM prints its other warnings, is part of a failure. */
     static String runCommand(Namespace namespace, String arguments) throws IOException {
         return namespace.runScript(
-                "{ errors=$('%s/bin/java' -XX:TieredStopAtLevel=1 -XX:+UseSerialGC -XX:-UsePerfData -cp '%s' %s %s 2>&1 >&3) || { echo \"$errors\"; exit 1; }; } 3>&1"
-                        .formatted(
-                                System.getProperty("java.home"),
-                                System.getProperty("java.class.path"),
-                                Main.class.getName(),
-                                arguments));
+                "{ errors=$(%s 2>&1 >&3) || { echo \"$errors\"; exit 1; }; } 3>&1".formatted(formatCommand(arguments)));
+    }
+
+    private static String formatCommand(String arguments) {
+        return "'%s/bin/java' -XX:TieredStopAtLevel=1 -XX:+UseSerialGC -XX:-UsePerfData -cp '%s' %s %s"
+                .formatted(
+                        System.getProperty("java.home"),
+                        System.getProperty("java.class.path"),
+                        Main.class.getName(),
+                        arguments);
+    }
+
+    /**
+     * Runs {@code script} on {@code router} for each filter, which is its standard input. The watcher has the router's
+     * files and processes, and the lab's network.
+     */
+    String startFilterWatcher(Namespace router, String routerAddress, String format, String script) throws IOException {
+        router.writeFile("load-filter.sh", script);
+        String arguments = "enforcement filters --lab '%s' --as 64510 --format %s --router %s --watch --hold-time 1h --exec 'sh -e load-filter.sh'"
+                .formatted(directory.resolve("lab"), format, routerAddress);
+        return router.startProgram("watcher", formatCommand(arguments), namespace);
     }
 
     /** Returns the halves of the import token and then of the export token of AS64510 for each neighbor, as BIRD prints them. */
