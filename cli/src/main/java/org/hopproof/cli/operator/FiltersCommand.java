@@ -45,7 +45,7 @@ final class FiltersCommand implements Callable<Integer> {
             names = "--format",
             paramLabel = "FORMAT",
             required = true,
-            description = "frr, bird, junos, iosxr, eos or sros.")
+            description = "frr, bird, junos, iosxr, eos, sros or openbgpd.")
     private FilterFormat format;
 
     @Option(

@@ -14,7 +14,8 @@ import org.hopproof.core.BadInputException;
 import org.hopproof.net.Json;
 import org.hopproof.prover.budget.Budget;
 import org.hopproof.prover.budget.LinkTokenList;
-import org.hopproof.router.session.TokenConfig;
+import org.hopproof.router.tokens.TokenConfig;
+import org.hopproof.router.tokens.VendorTokenConfig;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -33,11 +34,19 @@ public final class TokensCommand {
     enum ConfigFormat {
         BIRD,
         FRR,
+        JUNOS,
+        IOSXR,
+        EOS,
+        SROS,
+        OPENBGPD,
         JSON
     }
 
     static final class ExportOptions {
-        @Option(names = "--format", paramLabel = "bird|frr|json", description = "Default: bird.")
+        @Option(
+                names = "--format",
+                paramLabel = "FORMAT",
+                description = "bird (the default), frr, junos, iosxr, eos, sros, openbgpd or json.")
         private ConfigFormat format = ConfigFormat.BIRD;
 
         @Option(names = "--json", description = "The same as --format json.")
@@ -72,6 +81,11 @@ public final class TokensCommand {
         String text = switch (options.isJson ? ConfigFormat.JSON : options.format) {
             case BIRD -> TokenConfig.formatBird(tokens);
             case FRR -> TokenConfig.formatFrr(tokens);
+            case JUNOS -> VendorTokenConfig.formatJunos(tokens);
+            case IOSXR -> VendorTokenConfig.formatIosXr(tokens);
+            case EOS -> VendorTokenConfig.formatEos(tokens);
+            case SROS -> VendorTokenConfig.formatSros(tokens);
+            case OPENBGPD -> VendorTokenConfig.formatOpenBgpd(tokens);
             case JSON -> Json.MAPPER.writeValueAsString(tokens) + "\n";
         };
         if (file == null) {

@@ -13,6 +13,7 @@ import org.hopproof.core.Labels;
 import org.hopproof.formats.text.JsonValues;
 import org.hopproof.leaks.filter.FilterPublisher;
 import org.hopproof.leaks.filter.NetworkFilter;
+import org.hopproof.leaks.filter.NetworkFilter.Denials;
 import org.hopproof.prover.store.Access;
 import org.hopproof.router.facts.RouteFilter;
 import org.hopproof.router.filters.FilterFormat;
@@ -27,8 +28,9 @@ public record FilterEndpoint(FilterPublisher publisher) {
      * @param isFresh false while the host's log is stale, when it only holds the patterns
      */
     public record Report(String version, boolean isFresh, int patternCount, int keptRouteCount, String configuration) {
-        public static Report create(FilterFormat format, RouteFilter filter) {
-            String configuration = format.formatFilter(filter);
+        static Report create(FilterFormat format, Denials denials) {
+            RouteFilter filter = denials.filter();
+            String configuration = format.formatFilter(filter, denials.leaks());
             return new Report(
                     UUID.nameUUIDFromBytes((filter.isFresh() + configuration).getBytes(UTF_8))
                             .toString(),
@@ -68,15 +70,17 @@ public record FilterEndpoint(FilterPublisher publisher) {
     /** Waits for a change, for a limited time, while the filter has {@code knownVersion}. */
     private static CompletableFuture<Report> readChange(
             NetworkFilter filter, FilterFormat format, @Nullable String router, @Nullable String knownVersion) {
-        RouteFilter current = filter.getFilter(router);
+        Denials current = filter.getDenials(router);
         Report report = Report.create(format, current);
         if (!report.version().equals(knownVersion)) {
             return CompletableFuture.completedFuture(report);
         }
-        CompletableFuture<RouteFilter> change = new CompletableFuture<>();
+        CompletableFuture<Denials> change = new CompletableFuture<>();
         Runnable listener = () -> {
-            RouteFilter changed = filter.getFilter(router);
-            if (!changed.equals(current)) {
+            Denials changed = filter.getDenials(router);
+            if (format.listsLeaks()
+                    ? !changed.equals(current)
+                    : !changed.filter().equals(current.filter())) {
                 change.complete(changed);
             }
         };

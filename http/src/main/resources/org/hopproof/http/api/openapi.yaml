@@ -480,7 +480,7 @@ paths:
       operationId: getFilter
       summary: The import filter that denies the current leaks, in a router's language
       parameters:
-        - {name: format, in: query, required: true, schema: {type: string, enum: [frr, bird, junos, iosxr, eos, sros]}}
+        - {name: format, in: query, required: true, schema: {type: string, enum: [frr, bird, junos, iosxr, eos, sros, openbgpd]}}
         - {name: router, in: query, schema: {type: string}, description: The address of the router whose mode applies}
         - {name: after, in: query, schema: {type: string}, description: Waits up to 1 s while the filter has this version}
       responses:

@@ -1,11 +1,11 @@
 package org.hopproof.cli.routers;
 
-import org.hopproof.router.facts.RouteFilter;
-import org.hopproof.router.filters.FilterFormat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.util.ArrayList;
 import java.util.List;
+import org.hopproof.router.facts.RouteFilter;
+import org.hopproof.router.filters.FilterFormat;
 
 /** A {@link BorderRouter} that runs BIRD. */
 final class BirdRouter extends BorderRouter {

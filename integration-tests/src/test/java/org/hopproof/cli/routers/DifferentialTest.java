@@ -141,7 +141,12 @@ class DifferentialTest {
                 List.of("", "", "")),
 
         /** The routers deny leaks on import. FRR 8 cannot, because it no longer reports a denied route. */
-        IMPORT_FILTERS(Topology.FULL_MESH, "--hosts 1" + RouterLab.FILTERING_OPTIONS, false, false, List.of("", "", "restart", "")),
+        IMPORT_FILTERS(
+                Topology.FULL_MESH,
+                "--hosts 1" + RouterLab.FILTERING_OPTIONS,
+                false,
+                false,
+                List.of("", "", "restart", "")),
 
         /** Unlike {@link #GRACEFUL_RESTART}, it kills FRR's bgpd without suspending it first. */
         RESTART_WITHOUT_PAUSE(Topology.FULL_MESH, "--hosts 1", false, true, List.of("", KILL_ROUTER));
@@ -162,7 +167,13 @@ class DifferentialTest {
                 boolean hasStandbySession,
                 boolean hasGracefulRestart,
                 List<String> faults) {
-            spec = new NetworkSpec(labOptions.contains(RouterLab.FILTERING_OPTIONS) ? NetworkSpec.Source.FILTERING : NetworkSpec.Source.SHIPPED, topology, hasStandbySession, hasGracefulRestart);
+            spec = new NetworkSpec(
+                    labOptions.contains(RouterLab.FILTERING_OPTIONS)
+                            ? NetworkSpec.Source.FILTERING
+                            : NetworkSpec.Source.SHIPPED,
+                    topology,
+                    hasStandbySession,
+                    hasGracefulRestart);
             this.labOptions = labOptions;
             this.faults = faults;
         }

@@ -62,7 +62,8 @@ class FilterMeaningTest {
             if (!isFromProvider
                     && (usesFacts
                             ? facts.contains(notUp)
-                            : filter.patterns().stream().anyMatch(pattern -> pattern.notUp().equals(notUp)))) {
+                            : filter.patterns().stream()
+                                    .anyMatch(pattern -> pattern.notUp().equals(notUp)))) {
                 return true;
             }
             for (int near = 1; near < far && isFromProvider; near++) {
@@ -81,7 +82,8 @@ class FilterMeaningTest {
         return filter.collectFacts().stream()
                 .collect(Collectors.groupingBy(
                         fact -> Integer.toUnsignedString(fact.subject()),
-                        Collectors.mapping(fact -> Integer.toUnsignedString(fact.candidate()), Collectors.joining(", "))))
+                        Collectors.mapping(
+                                fact -> Integer.toUnsignedString(fact.candidate()), Collectors.joining(", "))))
                 .entrySet()
                 .stream()
                 .map(entry -> "route aspa " + entry.getKey() + " providers " + entry.getValue() + ";\n")
@@ -116,12 +118,15 @@ class FilterMeaningTest {
     }
 
     private static Set<String> readInstalledPrefixes(Namespace router) throws IOException {
-        return router.runScript("ip route show root 10.0.0.0/8 | cut -d' ' -f1").lines().collect(Collectors.toSet());
+        return router.runScript("ip route show root 10.0.0.0/8 | cut -d' ' -f1")
+                .lines()
+                .collect(Collectors.toSet());
     }
 
     @ParameterizedTest
     @MethodSource("listMechanisms")
-    void deniesExactlyThePathsThatThePatternsProveToLeak(Mechanism mechanism, @TempDir Path directory) throws Exception {
+    void deniesExactlyThePathsThatThePatternsProveToLeak(Mechanism mechanism, @TempDir Path directory)
+            throws Exception {
         assumeTrue(Namespace.isSupported("ip", "bird", "/usr/lib/frr/bgpd"), "needs root, iproute2, bird2 and frr");
         try (Namespace router = new Namespace(directory);
                 Neighbors neighbors = new Neighbors(Files.createDirectory(directory.resolve("neighbors")))) {
@@ -132,7 +137,8 @@ class FilterMeaningTest {
             List<Announcement> routes = new ArrayList<>();
             for (int number = 0; number < ROUTE_COUNT; number++) {
                 Neighbor neighbor = number % 4 == 0 ? Neighbor.PEER : Neighbor.PROVIDER;
-                IntStream rest = random.ints(1 + random.nextInt(8), 0, ASNS.length).map(index -> ASNS[index]);
+                IntStream rest =
+                        random.ints(1 + random.nextInt(8), 0, ASNS.length).map(index -> ASNS[index]);
                 int[] path = IntStream.concat(IntStream.of(neighbor.asn), rest).toArray();
                 paths.add(path);
                 routes.add(new Announcement(
@@ -145,19 +151,28 @@ class FilterMeaningTest {
             // The empty filters show that every route has arrived, and that a filter leaves nothing behind.
             for (int patternCount : new int[] {0, 60, 12, 0}) {
                 Set<LeakPattern> patterns = new TreeSet<>();
-                IntStream.range(0, patternCount).forEach(unused -> patterns.add(new LeakPattern(createFact(), createFact())));
+                IntStream.range(0, patternCount)
+                        .forEach(unused -> patterns.add(new LeakPattern(createFact(), createFact())));
                 RouteFilter filter = new RouteFilter(true, List.copyOf(patterns), List.of());
                 Set<String> expected = IntStream.range(0, ROUTE_COUNT)
                         .filter(number -> !isDenied(
-                                paths.get(number), routes.get(number).neighbor() == Neighbor.PROVIDER, filter, mechanism.usesFacts))
+                                paths.get(number),
+                                routes.get(number).neighbor() == Neighbor.PROVIDER,
+                                filter,
+                                mechanism.usesFacts))
                         .mapToObj(number -> routes.get(number).prefix())
                         .collect(Collectors.toSet());
                 assertThat(expected.size() < ROUTE_COUNT - 50).isEqualTo(patternCount > 0);
                 loadFilter(router, mechanism, filter);
                 try {
-                    Polling.waitUntil("the expected routes", Namespace.TIMEOUT, () -> readInstalledPrefixes(router).equals(expected));
+                    Polling.waitUntil(
+                            "the expected routes",
+                            Namespace.TIMEOUT,
+                            () -> readInstalledPrefixes(router).equals(expected));
                 } catch (IOException timeout) {
-                    assertThat(readInstalledPrefixes(router)).as(router.runScript("tail -n 20 *.log")).isEqualTo(expected);
+                    assertThat(readInstalledPrefixes(router))
+                            .as(router.runScript("tail -n 20 *.log"))
+                            .isEqualTo(expected);
                     throw timeout;
                 }
             }

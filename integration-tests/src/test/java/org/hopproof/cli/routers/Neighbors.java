@@ -1,15 +1,15 @@
 package org.hopproof.cli.routers;
 
-import java.util.Set;
-import java.util.TreeSet;
-import java.util.function.BiConsumer;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Collection;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.BiConsumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.hopproof.formats.bgp.ByteWriter;
@@ -199,7 +199,10 @@ final class Neighbors implements AutoCloseable {
     /** Returns the AS paths of the received routes, by "prefix to session". */
     Map<String, Set<String>> readReceivedPaths() throws IOException {
         Map<String, Set<String>> paths = new TreeMap<>();
-        readAttributes("as_path", (key, path) -> paths.computeIfAbsent(key, unused -> new TreeSet<>()).add(path));
+        readAttributes(
+                "as_path",
+                (key, path) ->
+                        paths.computeIfAbsent(key, unused -> new TreeSet<>()).add(path));
         return paths;
     }
 

@@ -171,8 +171,9 @@ final class RouterLab implements AutoCloseable {
      */
     String startFilterWatcher(Namespace router, String routerAddress, String format, String script) throws IOException {
         router.writeFile("load-filter.sh", script);
-        String arguments = "enforcement filters --lab '%s' --as 64510 --format %s --router %s --watch --hold-time 1h --exec 'sh -e load-filter.sh'"
-                .formatted(directory.resolve("lab"), format, routerAddress);
+        String arguments =
+                "enforcement filters --lab '%s' --as 64510 --format %s --router %s --watch --hold-time 1h --exec 'sh -e load-filter.sh'"
+                        .formatted(directory.resolve("lab"), format, routerAddress);
         return router.startProgram("watcher", formatCommand(arguments), namespace);
     }
 

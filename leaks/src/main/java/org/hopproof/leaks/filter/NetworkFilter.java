@@ -36,7 +36,10 @@ public final class NetworkFilter implements FilterSource {
     private static final long MAX_COPY_PAUSE_NANOS = TimeUnit.SECONDS.toNanos(4);
     private static final long MIN_INSPECTION_PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
-    private record Published(RouteFilter filter, EnforcementRules rules) {}
+    /** A filter, and the current leaks that it denies. */
+    public record Denials(RouteFilter filter, List<LeakGroup> leaks) {}
+
+    private record Published(Denials denials, EnforcementRules rules) {}
 
     private record RulesChange(EnforcementRules rules, CompletableFuture<Void> completion) {}
 
@@ -48,7 +51,8 @@ public final class NetworkFilter implements FilterSource {
     private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
     private final Queue<RulesChange> rulesChanges = new ConcurrentLinkedQueue<>();
     private final CompletableFuture<Void> firstFilter = new CompletableFuture<>();
-    private volatile Published published = new Published(RouteFilter.EMPTY, EnforcementRules.DEFAULT);
+    private volatile Published published =
+            new Published(new Denials(RouteFilter.EMPTY, List.of()), EnforcementRules.DEFAULT);
     private volatile List<RouterInspection> inspections = List.of();
 
     /** When a listener was last present. Routers are checked only while something loads the filter. */
@@ -80,7 +84,7 @@ public final class NetworkFilter implements FilterSource {
         return change.completion;
     }
 
-    @SuppressWarnings("ReferenceEquality") // An unchanged filter is the same instance.
+    @SuppressWarnings("ReferenceEquality") // An unchanged result of the table is the same instance.
     void updateFilter() {
         long nowNanos = host.getClock().getMonotonicNanos();
         RulesChange change = rulesChanges.poll();
@@ -90,8 +94,8 @@ public final class NetworkFilter implements FilterSource {
             table.setLeaks(groups, rules, releasedPrefixes);
         }
         RouteFilter filter = table.updateFilter(MirrorState.read(host));
-        if (filter != published.filter || change != null) {
-            published = new Published(filter, rules);
+        if (filter != published.denials.filter || table.getDeniedLeaks() != published.denials.leaks || change != null) {
+            published = new Published(new Denials(filter, table.getDeniedLeaks()), rules);
             listeners.forEach(Runnable::run);
         }
         if (change != null) {
@@ -161,7 +165,12 @@ public final class NetworkFilter implements FilterSource {
             Published current = published;
             requests.add(RouterInspection.readFlags(router, routerGroups)
                     .thenApplyAsync(flags -> new RouterInspection(
-                            router.getAddress(), routerGroups, flags, current.filter, current.rules, releasedSources)));
+                            router.getAddress(),
+                            routerGroups,
+                            flags,
+                            current.denials.filter,
+                            current.rules,
+                            releasedSources)));
         }
         return CompletableFuture.allOf(requests.toArray(CompletableFuture<?>[]::new))
                 .thenApply(
@@ -179,9 +188,16 @@ public final class NetworkFilter implements FilterSource {
 
     @Override
     public RouteFilter getFilter(@Nullable String address) {
+        return getDenials(address).filter;
+    }
+
+    /** As {@link #getFilter}, with the leaks. */
+    public Denials getDenials(@Nullable String address) {
         Published current = published;
         Mode mode = address == null ? current.rules.getMode() : current.rules.getRouterMode(address);
-        return mode == Mode.ENFORCE ? current.filter : current.filter.withoutPatterns();
+        return mode == Mode.ENFORCE
+                ? current.denials
+                : new Denials(current.denials.filter.withoutPatterns(), List.of());
     }
 
     @Override

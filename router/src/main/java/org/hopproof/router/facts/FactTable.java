@@ -69,6 +69,11 @@ public final class FactTable {
     private final Clock clock;
     private final Map<LeakPattern, Entry> entries = new HashMap<>();
     private final List<KeptGroup> keptGroups = new ArrayList<>();
+
+    /** The leaks without their kept routes. */
+    private final List<LeakGroup> enforcedGroups = new ArrayList<>();
+
+    private List<LeakGroup> deniedLeaks = List.of();
     private RouteFilter filter = RouteFilter.EMPTY;
     private boolean hasChanged;
 
@@ -89,6 +94,7 @@ public final class FactTable {
             entry.routeCount = 0;
         }
         keptGroups.clear();
+        enforcedGroups.clear();
         for (LeakGroup group : groups) {
             List<PrefixKey> kept =
                     findKeptPrefixes(group, rules, releasedPrefixes.getOrDefault(group.getSource(), Set.of()));
@@ -102,6 +108,7 @@ public final class FactTable {
                 }
                 entry.proofs.add(group.proof());
                 entry.routeCount += group.prefixes().size() - kept.size();
+                enforcedGroups.add(kept.isEmpty() ? group : group.withoutPrefixes(Set.copyOf(kept)));
             }
         }
         for (KeptGroup kept : keptGroups) {
@@ -131,8 +138,17 @@ public final class FactTable {
             hasChanged = false;
             RouteFilter newFilter = createFilter(log.isUsable());
             filter = newFilter.equals(filter) ? filter : newFilter;
+            Set<LeakPattern> patterns = new HashSet<>(filter.patterns());
+            deniedLeaks = enforcedGroups.stream()
+                    .filter(group -> patterns.contains(group.proof().pattern()))
+                    .toList();
         }
         return filter;
+    }
+
+    /** Returns the leaks that the last filter has a pattern for, without kept routes. */
+    public List<LeakGroup> getDeniedLeaks() {
+        return deniedLeaks;
     }
 
     /** Returns false if the entry has no further use. */

@@ -20,6 +20,15 @@ public record LeakGroup(String session, Update route, LeakProof proof, int leake
         return route.path[0];
     }
 
+    LeakGroup withoutPrefixes(Set<PrefixKey> removed) {
+        return new LeakGroup(
+                session,
+                route,
+                proof,
+                leaker,
+                prefixes.stream().filter(prefix -> !removed.contains(prefix)).toList());
+    }
+
     public Source getSource() {
         return new Source(session, getFirstAsn(), leaker);
     }

@@ -1,25 +1,39 @@
 package org.hopproof.router.filters;
 
-import java.util.function.Function;
+import java.util.List;
+import org.hopproof.router.facts.LeakGroup;
 import org.hopproof.router.facts.RouteFilter;
 
-/** The router languages of a generated filter. Loading one replaces the last, and holds nothing but numbers and prefixes. */
-@SuppressWarnings("ImmutableEnumChecker") // The functions have no state.
+/** The router languages of a generated filter. Loading one replaces the last, and it holds nothing but numbers and prefixes. */
 public enum FilterFormat {
-    FRR(FrrFilter::format),
-    BIRD(BirdFilter::format),
-    JUNOS(JunosFilter::format),
-    IOSXR(IosXrFilter::format),
-    EOS(EosFilter::format),
-    SROS(SrosFilter::format);
+    FRR,
+    BIRD,
+    JUNOS,
+    IOSXR,
+    EOS,
+    SROS,
+    OPENBGPD;
 
-    private final Function<PathPatterns, String> formatter;
-
-    FilterFormat(Function<PathPatterns, String> formatter) {
-        this.formatter = formatter;
+    /** Returns whether the format lists the leaks themselves, and so changes with each of them. */
+    public boolean listsLeaks() {
+        return this == OPENBGPD;
     }
 
+    /** @param deniedLeaks the current leaks that {@code filter} denies; read only if {@link #listsLeaks} */
+    public String formatFilter(RouteFilter filter, List<LeakGroup> deniedLeaks) {
+        return switch (this) {
+            case FRR -> FrrFilter.format(PathPatterns.create(filter));
+            case BIRD -> BirdFilter.format(PathPatterns.create(filter));
+            case JUNOS -> JunosFilter.format(PathPatterns.create(filter));
+            case IOSXR -> IosXrFilter.format(PathPatterns.create(filter));
+            case EOS -> EosFilter.format(PathPatterns.create(filter));
+            case SROS -> SrosFilter.format(PathPatterns.create(filter));
+            case OPENBGPD -> OpenBgpdFilter.format(deniedLeaks);
+        };
+    }
+
+    /** Formats {@code filter} while no leak is listed. */
     public String formatFilter(RouteFilter filter) {
-        return formatter.apply(PathPatterns.create(filter));
+        return formatFilter(filter, List.of());
     }
 }

@@ -27,6 +27,7 @@ final class FilterInterpreter {
                     case JUNOS -> "as-path a\\d+ \"([^!].*)\";";
                     case IOSXR -> "ios-regex '(.*)'";
                     case EOS -> "as-path access-list \\S+ permit (\\S+) any";
+                    case OPENBGPD -> throw new IllegalArgumentException("OpenBGPD has no AS path expressions");
                     case SROS -> "expression \"(.*)\"";
                 });
         String list = "";
@@ -57,7 +58,7 @@ final class FilterInterpreter {
                                         .replace("^", "")
                                         .replace('_', ' ') + ".*")
                         : translateCharacters(expression);
-            case FRR, IOSXR -> translateCharacters(expression);
+            default -> translateCharacters(expression);
         };
     }
 

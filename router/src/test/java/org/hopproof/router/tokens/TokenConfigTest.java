@@ -1,4 +1,4 @@
-package org.hopproof.router.session;
+package org.hopproof.router.tokens;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.util.stream.LongStream;
 import org.hopproof.prover.budget.LinkTokenList;
 import org.hopproof.prover.budget.LinkTokenList.Link;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -63,5 +64,35 @@ class TokenConfigTest {
         assertThat(findErrors(config, FRR_PROGRAM, "--dryrun", "-f")).isEmpty();
         assertThat(findErrors(config.replace(" set ", " sat "), FRR_PROGRAM, "--dryrun", "-f"))
                 .isNotEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 1000})
+    void openBgpdAcceptsTheTokens(int linkCount) throws Exception {
+        String config = "AS 4200000000\nrouter-id 192.0.2.1\nrde rib Hopproof\n"
+                + VendorTokenConfig.formatOpenBgpd(createTokens(linkCount));
+        assertThat(findErrors(config, "/usr/sbin/bgpd", "-n", "-f")).isEmpty();
+    }
+
+    /** No vendor's parser runs here. */
+    @Test
+    void eachVendorsPolicyHasBothHalvesOfItsOwnToken() {
+        LinkTokenList tokens = createTokens(2);
+        String importHalves = "4200000000:3909091327:1%s4200000000:3942645759:1";
+        String exportHalves = "4200000000:3925868543:4294967294%s4200000000:3959422975:1";
+        assertThat(VendorTokenConfig.formatJunos(tokens))
+                .contains("hopproof-import-429001 members [ large:" + importHalves.formatted(" large:") + " ];")
+                .contains("hopproof-export-429001 members [ large:" + exportHalves.formatted(" large:") + " ];");
+        assertThat(VendorTokenConfig.formatIosXr(tokens))
+                .contains("import-429001\n  set large-community (" + importHalves.formatted(", ") + ") additive")
+                .contains("export-429001\n  set large-community (" + exportHalves.formatted(", ") + ") additive");
+        assertThat(VendorTokenConfig.formatEos(tokens))
+                .contains("IMPORT-429001 permit 10\n   set large-community " + importHalves.formatted(" "))
+                .contains("FIRST-AS-429001\n   set large-community " + importHalves.formatted(" "))
+                .contains("EXPORT-429001 permit 10\n   set large-community " + exportHalves.formatted(" "));
+        String nextMember = "\" { }\n  member \"";
+        assertThat(VendorTokenConfig.formatSros(tokens))
+                .contains("import-429001\" {\n  member \"" + importHalves.formatted(nextMember))
+                .contains("export-429001\" {\n  member \"" + exportHalves.formatted(nextMember));
     }
 }

@@ -1,4 +1,4 @@
-package org.hopproof.router.session;
+package org.hopproof.router.tokens;
 
 import java.util.List;
 import java.util.Map;
@@ -10,7 +10,7 @@ import java.util.stream.Stream;
 import org.hopproof.prover.budget.LinkTokenList;
 import org.hopproof.prover.budget.LinkTokenList.Link;
 
-/** Router configuration that attaches each exported half of a network's link tokens. */
+/** Configuration for BIRD and FRR that attaches each exported half of a network's link tokens. */
 public final class TokenConfig {
     /** FRR tries the entries of a route map in turn, so the neighbors are grouped by the last two digits of their ASNs. */
     private static final int GROUP_COUNT = 100;
@@ -32,13 +32,13 @@ public final class TokenConfig {
         return text.toString();
     }
 
-    private static List<String> listImportCommunities(Link link) {
+    static List<String> listImportCommunities(Link link) {
         return Stream.of(link.importCommunity(), link.importSecondCommunity())
                 .filter(Objects::nonNull)
                 .toList();
     }
 
-    private static List<String> listExportCommunities(Link link) {
+    static List<String> listExportCommunities(Link link) {
         return Stream.of(link.exportCommunity(), link.exportSecondCommunity())
                 .filter(Objects::nonNull)
                 .toList();

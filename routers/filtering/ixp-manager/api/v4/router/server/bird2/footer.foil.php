@@ -1,0 +1,2 @@
+<?php
+echo $t->insert('api/v4/router/server/hopproof-session');
