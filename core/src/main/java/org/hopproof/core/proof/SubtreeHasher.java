@@ -33,7 +33,7 @@ final class SubtreeHasher {
     private Blake3Lanes lanes = nodeHasher;
     private int laneBits;
     private int height;
-    private int rootPosition;
+    private int firstLeafPosition;
 
     SubtreeHasher(LaneSelector.Mode mode) {
         selector = new LaneSelector(mode, TreeHashes::createLanes);
@@ -44,27 +44,32 @@ final class SubtreeHasher {
         }
     }
 
-    /** Hashes the subtree of {@code subtreeHeight} whose first leaf has {@code firstIndex} in {@code tier}. */
+    /**
+     * Hashes the subtree of {@code subtreeHeight} whose first leaf has {@code firstIndex} in {@code tier}. With {@code isUniform}, the
+     * height may exceed the tier's, and every leaf is computed whether the tier has it or not.
+     */
     void hashSubtree(
             TreeSpec spec,
             NeighborLeaves neighbors,
             IntUnaryOperator asnByIndex,
             int tier,
             int firstIndex,
-            int subtreeHeight) {
+            int subtreeHeight,
+            boolean isUniform) {
         TreeShape shape = spec.shape();
         int firstPosition = shape.getFirstPosition(tier, spec.leafCount()) + firstIndex;
         int leafCount = Math.min(1 << subtreeHeight, shape.getTierSize(tier, spec.leafCount()) - firstIndex);
         height = subtreeHeight;
-        rootPosition = firstPosition >>> height;
-        lanes = selector.selectLanes(leafCount);
+        firstLeafPosition = firstPosition;
+        int computedCount = isUniform ? 1 << height : leafCount;
+        lanes = selector.selectLanes(computedCount);
         laneBits = Integer.numberOfTrailingZeros(lanes.getLaneCount());
         setTree(lanes, spec);
-        stream.readSecrets(spec, firstPosition, leafCount, secrets);
-        encodeSecrets(neighbors, firstPosition, leafCount);
-        for (int index = 0; index < leafCount; index++) {
+        stream.readSecrets(spec, firstPosition, computedCount, secrets);
+        encodeSecrets(neighbors, firstPosition, computedCount);
+        for (int index = 0; index < computedCount; index++) {
             leafMessages[getOffset(0, index, LEAF_WORD_COUNT) + (TreeHashes.SUBJECT_WORD << laneBits)] =
-                    shape.getSubject(tier, firstIndex + index, asnByIndex);
+                    shape.getSubject(tier, firstIndex + Math.min(index, leafCount - 1), asnByIndex);
         }
         TreeHashes.setKind(lanes, TreeHashes.LEAF);
         lanes.clearMessages(LEAF_WORD_COUNT);
@@ -87,12 +92,12 @@ final class SubtreeHasher {
         copyWords(levels[level], offset, HASH_WORD_COUNT, output, outputOffset);
     }
 
-    /** Writes the type, the secret and those siblings of a proof that lie in the current subtree. */
-    void writeProofStart(int index, byte[] output, int proofOffset) {
+    /** Writes the type, the secret and the lowest {@code siblingCount} siblings of a proof in the current subtree. */
+    void writeProofStart(int index, int siblingCount, byte[] output, int proofOffset) {
         int offset = getOffset(0, index, LEAF_WORD_COUNT);
         output[proofOffset] = (byte) leafMessages[offset + (TreeHashes.PROVIDER_WORD << laneBits)];
         copyWords(leafMessages, offset, SECRET_WORD_COUNT, output, proofOffset + Proofs.SECRET_OFFSET);
-        for (int level = 0; level < height; level++) {
+        for (int level = 0; level < siblingCount; level++) {
             copyNode(level, (index >>> level) ^ 1, output, proofOffset + Proofs.SIBLINGS_OFFSET + level * HASH_LENGTH);
         }
     }
@@ -139,7 +144,7 @@ final class SubtreeHasher {
     }
 
     private void hashRow(int level, int row) {
-        int firstPosition = (rootPosition << (height - level)) + row;
+        int firstPosition = (firstLeafPosition >>> level) + row;
         int rowBits = getRowBits(level);
         for (int lane = 0; lane < lanes.getLaneCount(); lane++) {
             TreeHashes.setPosition(lanes, lane, firstPosition + (lane << rowBits));

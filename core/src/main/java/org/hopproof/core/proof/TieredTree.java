@@ -90,18 +90,18 @@ public final class TieredTree {
 
     /**
      * Returns the proof of a live reply: it never has a peer key, zeros pad it to {@link Proofs#getPaddedLength}, and it
-     * takes the same time for every relation. The network's own index gives the provider claim.
+     * takes the same time for every relation and tier. The network's own index gives the provider claim.
      */
     public byte[] createProof(int subjectIndex, IntUnaryOperator asnByIndex) {
-        return createProofs(new int[] {subjectIndex}, asnByIndex)[0];
+        return createProofs(new int[] {subjectIndex}, asnByIndex, HASHER.get(), true)[0];
     }
 
-    /** Like {@link #createProof} for each subject, but recomputes no subtree twice. */
+    /** Like {@link #createProof} for each subject, but recomputes no subtree twice, and its time shows the tiers. */
     public byte[][] createProofs(int[] subjectIndices, IntUnaryOperator asnByIndex) {
-        return createProofs(subjectIndices, asnByIndex, HASHER.get());
+        return createProofs(subjectIndices, asnByIndex, HASHER.get(), false);
     }
 
-    byte[][] createProofs(int[] subjectIndices, IntUnaryOperator asnByIndex, SubtreeHasher hasher) {
+    byte[][] createProofs(int[] subjectIndices, IntUnaryOperator asnByIndex, SubtreeHasher hasher, boolean isUniform) {
         long[] requests = new long[subjectIndices.length];
         for (int index = 0; index < requests.length; index++) {
             requests[index] = (long) getPosition(subjectIndices[index]) << Integer.SIZE | index;
@@ -117,10 +117,10 @@ public final class TieredTree {
             int firstIndex = index >>> height << height;
             if (position >>> height != hashedPosition) {
                 hashedPosition = position >>> height;
-                hasher.hashSubtree(spec, neighbors, asnByIndex, tier, firstIndex, height);
+                hasher.hashSubtree(spec, neighbors, asnByIndex, tier, firstIndex, isUniform ? getLowestLevel(LAST_TIER) : height, isUniform);
             }
             byte[] proof = new byte[Proofs.getPaddedLength(spec.leafCount())];
-            hasher.writeProofStart(index - firstIndex, proof, 0);
+            hasher.writeProofStart(index - firstIndex, height, proof, 0);
             writeStoredSiblings(tier, index, proof);
             proofs[(int) request] = proof;
         }
@@ -152,7 +152,7 @@ public final class TieredTree {
     private void hashTier(int tier, IntUnaryOperator asnByIndex, SubtreeHasher hasher) {
         int height = Math.min(SubtreeHasher.MAX_HEIGHT, getHeight(tier));
         for (int subtree = 0; subtree < getNodeCount(tier, height); subtree++) {
-            hasher.hashSubtree(spec, neighbors, asnByIndex, tier, subtree << height, height);
+            hasher.hashSubtree(spec, neighbors, asnByIndex, tier, subtree << height, height, false);
             for (int level = getLowestLevel(tier); level <= height; level++) {
                 int firstIndex = subtree << (height - level);
                 int count = Math.min(1 << (height - level), getNodeCount(tier, level) - firstIndex);

@@ -52,7 +52,9 @@ class TieredTreeTest {
                 byte[][] proofs;
                 synchronized (hasher) {
                     tree = new TieredTree(network.spec(), ExampleNetwork::getAsn, height, hasher);
-                    proofs = tree.createProofs(subjects, ExampleNetwork::getAsn, hasher);
+                    proofs = tree.createProofs(subjects, ExampleNetwork::getAsn, hasher, false);
+                    assertThat(tree.createProofs(subjects, ExampleNetwork::getAsn, hasher, true))
+                            .isDeepEqualTo(proofs);
                 }
                 assertThat(tree.getRoot()).isEqualTo(reference.getRoot());
                 for (int subject : subjects) {
