@@ -4,6 +4,7 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -18,6 +19,8 @@ import org.hopproof.net.Transport;
 import org.hopproof.prover.ProverGroup;
 import org.hopproof.transport.HostTransport;
 import org.hopproof.transport.TransportStatus;
+import org.hopproof.verifier.NetworkVerifier;
+import org.hopproof.verifier.SavedLinks;
 import org.hopproof.verifier.VerifierGroup;
 import org.hopproof.verifier.cache.HeapBudget;
 import org.jspecify.annotations.Nullable;
@@ -35,6 +38,7 @@ public final class Host implements Closeable {
     private final ProverGroup provers;
     private final VerifierGroup verifiers;
     private final List<Node> nodes;
+    private final CacheSaver cacheSaver;
     private final CompletableFuture<Void> ready = new CompletableFuture<>();
 
     private final Int2ObjectOpenHashMap<Node> nodesByAsn = new Int2ObjectOpenHashMap<>();
@@ -63,9 +67,16 @@ public final class Host implements Closeable {
                 mirror::getView,
                 clock);
         mirror.addListener(verifiers::handleSync);
+        List<NetworkVerifier> networkVerifiers = new ArrayList<>();
         nodes = provers.getProvers().stream()
-                .map(prover -> new Node(prover, verifiers.createVerifier(prover.getAsn(), prover::findCommitted)))
+                .map(prover -> {
+                    NetworkVerifier verifier = verifiers.createVerifier(prover.getAsn(), prover::findCommitted);
+                    networkVerifiers.add(verifier);
+                    return new Node(prover, verifier);
+                })
                 .toList();
+        cacheSaver =
+                new CacheSaver(mirror, new SavedLinks(settings.files().getLinksFile(), verifiers, networkVerifiers));
         nodes.forEach(node -> nodesByAsn.put(node.getAsn(), node));
         provers.whenReady().whenComplete((unused, failure) -> {
             if (failure != null) {
@@ -73,7 +84,8 @@ public final class Host implements Closeable {
             } else {
                 hostTransport
                         .whenSettled()
-                        .thenCompose(settled -> warmUp.apply(this))
+                        .thenCompose(settled -> cacheSaver.whenRestored())
+                        .thenCompose(restored -> warmUp.apply(this))
                         .whenComplete((result, ignored) -> {
                             hostTransport.getEndpoint().setWarmingUp(false);
                             ready.complete(null);
@@ -194,6 +206,7 @@ public final class Host implements Closeable {
         ready.cancel(false);
         hostTransport.close();
         transport.close();
+        cacheSaver.close();
         provers.close();
     }
 }

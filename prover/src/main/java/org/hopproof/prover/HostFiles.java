@@ -24,6 +24,7 @@ import org.hopproof.prover.state.NetworkOrigin;
  *                  access.json       each network's pre-shared key, and its first record until the log has one
  *                  admission.json    the public keys of a host's only network
  * dataDirectory    records.db        the cached records
+ *                  links.bin         the verifiers' answers and tokens
  * </pre>
  */
 public record HostFiles(Path keyDirectory, Path dataDirectory) {
@@ -42,6 +43,10 @@ public record HostFiles(Path keyDirectory, Path dataDirectory) {
 
     public Path getAccessFile() {
         return keyDirectory.resolve(AccessFile.FILE_NAME);
+    }
+
+    public Path getLinksFile() {
+        return dataDirectory.resolve("links.bin");
     }
 
     public Path getAdmissionFile() {

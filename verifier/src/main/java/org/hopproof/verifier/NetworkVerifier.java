@@ -42,7 +42,7 @@ public final class NetworkVerifier implements Verifier, WatchedTable {
     /** The number of route tables, by the name of their client. */
     private final Map<String, Integer> tableCounts = new ConcurrentHashMap<>(0);
 
-    private final int asn;
+    final int asn;
     private final VerifierGroup group;
 
     // Created at first use, because most networks of a lab never verify.
@@ -74,12 +74,16 @@ public final class NetworkVerifier implements Verifier, WatchedTable {
         return createClient("").openSession(getEventLoop(), listener);
     }
 
-    @Override
-    public synchronized VerifierClient createClient(String name) {
+    synchronized AnswerCache getOrCreateCache() {
         if (cache == null) {
             cache = new AnswerCache(group.answerMemory);
         }
-        AnswerCache shared = cache;
+        return cache;
+    }
+
+    @Override
+    public VerifierClient createClient(String name) {
+        AnswerCache shared = getOrCreateCache();
         return (eventLoop, listener) ->
                 new Session(this, new Querier(asn, shared, null), name, group.getLoop(eventLoop), listener);
     }

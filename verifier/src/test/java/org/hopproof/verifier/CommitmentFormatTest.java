@@ -10,7 +10,6 @@ import java.util.Set;
 import java.util.stream.IntStream;
 import org.hopproof.core.path.Role;
 import org.hopproof.core.path.Update;
-import org.hopproof.core.policy.Policy;
 import org.hopproof.core.verdict.Reason;
 import org.hopproof.core.verdict.Result;
 import org.hopproof.core.verdict.Verdict;
@@ -30,14 +29,6 @@ class CommitmentFormatTest extends SimulationTestBase {
         federation.syncLog();
     }
 
-    private void commitAgain(int asn) {
-        Directory directory = federation.log.getDirectory();
-        int epoch = directory.getEpoch(directory.findIndex(asn));
-        Policy policy =
-                federation.provers.get(asn).findCommitment(epoch, directory).policy();
-        federation.commitPolicy(policy);
-    }
-
     /** WEST is in tier 0 and EAST in tier 3. ORIGIN has the new shape, and of the two peers only EAST. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
@@ -47,8 +38,8 @@ class CommitmentFormatTest extends SimulationTestBase {
         int[] rankedAsns = IntStream.concat(IntStream.of(WEST), IntStream.range(FIRST_FILLER, FIRST_FILLER + 127))
                 .toArray();
         append(Commands.setShape(federation.log.getDirectory(), federation.log.getFederationKey(), rankedAsns));
-        commitAgain(ORIGIN);
-        commitAgain(EAST);
+        federation.commitAgain(ORIGIN);
+        federation.commitAgain(EAST);
         Set<Integer> lookupLengths = new HashSet<>();
         federation.relay.answerFilter = answer -> {
             lookupLengths.add(answer.length);

@@ -147,6 +147,12 @@ final class SimulatedFederation implements Clock {
         syncLog();
     }
 
+    void commitAgain(int asn) {
+        Directory directory = log.getDirectory();
+        int epoch = directory.getEpoch(directory.findIndex(asn));
+        commitPolicy(provers.get(asn).findCommitment(epoch, directory).policy());
+    }
+
     void recordSecurityChange(int asn) {
         Directory directory = log.getDirectory();
         long sequence = directory.getSecuritySequence(directory.findIndex(asn));

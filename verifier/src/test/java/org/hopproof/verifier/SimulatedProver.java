@@ -6,14 +6,17 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.hopproof.core.commitment.OwnCommitment;
 import org.hopproof.core.commitment.PeerClaims;
 import org.hopproof.core.crypto.LaneSelector;
 import org.hopproof.core.crypto.Sha256;
 import org.hopproof.core.policy.Policy;
+import org.hopproof.core.proof.Proofs;
 import org.hopproof.core.proof.TieredTree;
 import org.hopproof.core.proof.TreeSpec;
 import org.hopproof.core.sealed.AnswerSealer;
+import org.hopproof.core.sealed.LookupToken;
 import org.hopproof.core.sealed.TokenKind;
 import org.hopproof.log.directory.Directory;
 import org.hopproof.log.directory.NetworkKeys;
@@ -77,6 +80,7 @@ final class SimulatedProver {
     int roundTripMillis = 2;
 
     boolean hasOpenPeerings;
+    boolean issuesLookupTokens;
 
     /** Changes its peer claims, as a pair secret from a peer's replaced key does. */
     boolean hasOutdatedPeerKey;
@@ -138,11 +142,21 @@ final class SimulatedProver {
                             getLinkToken(policy.asn(), directory.getAsn(index)),
                             SimulatedRelay.getSecondHalf(policy.asn(), directory.getAsn(index))))
                     .toList();
+            Stream<AnswerSealer.Request> lookupRequests = IntStream.range(0, issuesLookupTokens ? requests.size() : 0)
+                    .mapToObj(
+                            index -> deriveLookupToken(directory.getAsn(index)).createRequest(index));
             new AnswerSealer(LaneSelector.Mode.SCALAR)
-                    .sealAnswers(tree, directory::getAsn, requests)
+                    .sealAnswers(
+                            tree,
+                            directory::getAsn,
+                            Stream.concat(requests.stream(), lookupRequests).toList())
                     .forEach(entry -> sealedAnswers.put(ByteBuffer.wrap(entry.id()), entry.ciphertext()));
         }
         return sealedAnswers.get(ByteBuffer.wrap(id));
+    }
+
+    private LookupToken deriveLookupToken(int subject) {
+        return LookupToken.derive(new byte[32], policy.asn(), subject, 1);
     }
 
     /** Adopts a policy that differs only in its customers, without a new epoch. */
@@ -190,6 +204,12 @@ final class SimulatedProver {
                         ? PeerClaims.Release.SEED
                         : hasOpenPeerings ? PeerClaims.Release.SHARE : PeerClaims.Release.NONE,
                 answer);
+        if (Proofs.isProvider(opening, 0)) {
+            Arrays.fill(answer, (byte) 0);
+            if (issuesLookupTokens && question.subject != question.prover) {
+                deriveLookupToken(question.subject).writeTo(answer, PeerClaims.LOOKUP_TOKEN_OFFSET);
+            }
+        }
         System.arraycopy(opening, 0, answer, PeerClaims.FIELDS_LENGTH, opening.length);
         return answer;
     }

@@ -117,7 +117,14 @@ public final class TieredTree {
             int firstIndex = index >>> height << height;
             if (position >>> height != hashedPosition) {
                 hashedPosition = position >>> height;
-                hasher.hashSubtree(spec, neighbors, asnByIndex, tier, firstIndex, isUniform ? getLowestLevel(LAST_TIER) : height, isUniform);
+                hasher.hashSubtree(
+                        spec,
+                        neighbors,
+                        asnByIndex,
+                        tier,
+                        firstIndex,
+                        isUniform ? getLowestLevel(LAST_TIER) : height,
+                        isUniform);
             }
             byte[] proof = new byte[Proofs.getPaddedLength(spec.leafCount())];
             hasher.writeProofStart(index - firstIndex, height, proof, 0);

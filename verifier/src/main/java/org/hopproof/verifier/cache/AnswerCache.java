@@ -8,6 +8,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.locks.StampedLock;
 import java.util.function.IntPredicate;
 import org.hopproof.core.crypto.SecretHash;
+import org.hopproof.core.path.LinkTokens;
 import org.hopproof.core.verdict.Answer;
 import org.hopproof.core.verdict.Result;
 import org.hopproof.log.directory.Directory;
@@ -39,6 +40,15 @@ public final class AnswerCache {
 
     /** Either kind of live question. */
     public static final int ASKING = ASKING_WITHOUT_TOKEN | ASKING_WITH_TOKEN;
+
+    /** Set in the first half of a sealing token that is a lookup token, and not a link token. */
+    public static final long LOOKUP_TOKEN_BIT = LinkTokens.TOKEN_MASK + 1;
+
+    /** The end's details have a whole link token: see {@link LinkDetails#getSecondHalf}. Most ends never need more. */
+    private static final int HAS_BOTH_HALVES = 32;
+
+    /** Those halves have opened an answer, and are the end's sealing token. */
+    private static final int HAS_OPENED = 64;
 
     /** The end's token is a link token that a route carried, and not an answer token. */
     private static final int HAS_LINK_TOKEN = 4;
@@ -177,12 +187,18 @@ public final class AnswerCache {
     }
 
     /**
-     * Adds a link whose prover is {@link #LOOKING_UP} with {@code lookupHash}, and returns that end. The ends get the link
+     * Adds a link whose prover is {@link #LOOKING_UP} with {@code token} and {@code secondHalf}, and returns that end. The ends get the link
      * tokens {@code token} and, if it is positive, {@code subjectToken}. Returns {@link #NO_END}, and changes nothing, if
      * the link is present or the table must grow.
      */
     public int addLinkWithLookup(
-            int prover, int proverIndex, int subject, int subjectIndex, long token, long subjectToken, int lookupHash) {
+            int prover,
+            int proverIndex,
+            int subject,
+            int subjectIndex,
+            long token,
+            long subjectToken,
+            long secondHalf) {
         long[] entries = table;
         long key = getKey(prover, subject);
         int entry = ~findEntry(entries, key);
@@ -190,8 +206,8 @@ public final class AnswerCache {
             return NO_END;
         }
         int end = getEnd(entry, prover, subject);
-        entries[entry + STATE] = details.addLink(end & 1, token, Math.max(0, subjectToken), lookupHash)
-                | shiftFlags(end, LOOKING_UP | HAS_LINK_TOKEN)
+        entries[entry + STATE] = details.addLink(end & 1, token, Math.max(0, subjectToken), secondHalf)
+                | shiftFlags(end, LOOKING_UP | HAS_LINK_TOKEN | HAS_BOTH_HALVES)
                 | shiftFlags(end ^ 1, subjectToken > 0 ? HAS_LINK_TOKEN : 0);
         publishEntry(entries, key, end, proverIndex, subjectIndex);
         return end;
@@ -208,11 +224,12 @@ public final class AnswerCache {
             return false;
         }
         long state = entries[entry + STATE];
-        if ((state & shiftFlags(formerEnd, 0xFF)) != shiftFlags(formerEnd, LOOKING_UP | HAS_LINK_TOKEN)
+        if ((state & shiftFlags(formerEnd, 0xFF))
+                        != shiftFlags(formerEnd, LOOKING_UP | HAS_LINK_TOKEN | HAS_BOTH_HALVES)
                 || LinkEnd.getEpoch(entries[entry + ENDS] | entries[entry + ENDS + 1]) != 0) {
             return false;
         }
-        entries[entry + STATE] = state & ~shiftFlags(formerEnd, LOOKING_UP);
+        entries[entry + STATE] = state ^ shiftFlags(formerEnd, LOOKING_UP | HAS_OPENED);
         WORDS.setOpaque(entries, formerEnd, word);
         countOutcome();
         return true;
@@ -282,8 +299,52 @@ public final class AnswerCache {
 
     /** Stores {@code token}, which replaces a link token: an answer token carries the same rights. */
     public void setAnswerToken(int end, long token) {
+        separateHalves(end);
         details.setToken(getDetailsId(end), token);
         setFlags(end, HAS_LINK_TOKEN, false);
+    }
+
+    /** Ends {@link #HAS_BOTH_HALVES}, before the token or a hash changes. */
+    private void separateHalves(int end) {
+        if (hasFlag(end, HAS_BOTH_HALVES)) {
+            int id = getDetailsId(end);
+            if (hasFlag(end, HAS_OPENED)) {
+                storeSealingToken(id, details.getToken(id), details.getSecondHalf(id));
+            }
+            details.setHashes(id, 0, getLookupHash(end));
+            setFlags(end, HAS_BOTH_HALVES | HAS_OPENED, false);
+        }
+    }
+
+    /**
+     * Returns a half (0 or 1) of the end's <b>sealing token</b>, which finds its sealed answer for a path that carries no token.
+     * It is a link token whose halves came from one route and have opened an answer, or a lookup token. A first half of 0
+     * means none.
+     */
+    public long getSealingHalf(int end, int half) {
+        int id = getDetailsId(end);
+        if (!hasFlag(end, HAS_OPENED)) {
+            return details.sealingTokens.getHalf(id, half);
+        }
+        return half == 0 ? details.getToken(id) : details.getSecondHalf(id);
+    }
+
+    public void setSealingToken(int end, long firstHalf, long secondHalf) {
+        int id = getDetailsId(end);
+        if (firstHalf != 0 && firstHalf == getLinkToken(end) && getTokenHash(end) == 0 && !hasFlag(end, LOOKING_UP)) {
+            details.setSecondHalf(id, secondHalf);
+            setFlags(end, HAS_BOTH_HALVES | HAS_OPENED, true);
+            storeSealingToken(id, 0, 0);
+        } else {
+            setFlags(end, HAS_OPENED, false);
+            storeSealingToken(id, firstHalf, secondHalf);
+        }
+    }
+
+    private void storeSealingToken(int id, long firstHalf, long secondHalf) {
+        if (details.sealingTokens.setToken(id, firstHalf, secondHalf)) {
+            reportMemory();
+        }
     }
 
     /** Keeps a positive {@code token} for paths that carry none, unless {@code end} has a token or has refused one. */
@@ -297,28 +358,42 @@ public final class AnswerCache {
 
     /** Keeps {@code token}, which has opened a sealed answer, in place of any other token of {@code end}. */
     public void setLinkToken(int end, long token) {
-        details.setToken(getDetailsId(end), token);
-        setFlags(end, HAS_LINK_TOKEN, true);
+        if (token != getLinkToken(end)) {
+            separateHalves(end);
+            details.setToken(getDetailsId(end), token);
+            setFlags(end, HAS_LINK_TOKEN, true);
+        }
     }
 
     /** Returns the hash of the link tokens in the last question that {@code end} answered or refused, or 0. */
     public int getTokenHash(int end) {
-        return details.getTokenHash(getDetailsId(end));
+        return hasFlag(end, HAS_BOTH_HALVES) ? 0 : details.getTokenHash(getDetailsId(end));
     }
 
     public void setTokenHash(int end, int hash) {
+        separateHalves(end);
         details.setTokenHash(getDetailsId(end), hash);
     }
 
     /** Returns the hash of the token halves of the end's shared lookup. */
     public int getLookupHash(int end) {
-        return details.getLookupHash(getDetailsId(end));
+        int id = getDetailsId(end);
+        return hasFlag(end, HAS_BOTH_HALVES)
+                ? hashHalves(details.getToken(id), details.getSecondHalf(id))
+                : details.getLookupHash(id);
+    }
+
+    public static int hashHalves(long firstHalf, long secondHalf) {
+        return (int) SecretHash.addWord(firstHalf, secondHalf);
     }
 
     /** Makes {@code end} {@link #LOOKING_UP}, with the {@code hash} of the token halves. */
     public void startLookup(int end, int hash) {
         setFlags(end, LOOKING_UP, true);
-        details.setLookupHash(getDetailsId(end), hash);
+        if (hash != getLookupHash(end)) {
+            separateHalves(end);
+            details.setLookupHash(getDetailsId(end), hash);
+        }
     }
 
     public UnpairedClaims getClaims() {
@@ -376,6 +451,22 @@ public final class AnswerCache {
         table = entries;
     }
 
+    /** Returns an object that is replaced whenever links move. */
+    Object getTableVersion() {
+        return table;
+    }
+
+    /** Returns the first end of the link after that of {@code end}, or {@link #NO_END}, which also stands for the start. */
+    int findNextLink(int end) {
+        long[] entries = table;
+        for (int entry = (end & -STRIDE) + STRIDE; entry < entries.length; entry += STRIDE) {
+            if (entries[entry] != 0) {
+                return entry + ENDS;
+            }
+        }
+        return NO_END;
+    }
+
     public int getLinkCount() {
         return details.getLinkCount();
     }
@@ -413,7 +504,9 @@ public final class AnswerCache {
 
     private void reportMemory() {
         if (memory != null) {
-            long bytes = (long) Long.BYTES * table.length + (long) LinkDetails.BYTES_PER_LINK * getMaxLinkCount();
+            long bytes = (long) Long.BYTES * table.length
+                    + (long) LinkDetails.BYTES_PER_LINK * getMaxLinkCount()
+                    + details.sealingTokens.getUsedBytes();
             memory.limit.addUsage(bytes - reportedBytes);
             reportedBytes = bytes;
         }

@@ -13,7 +13,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 final class LinkDetails {
     private static final int TOKEN = 0;
 
-    /** The hash of the shared lookup (upper half) and that of the last live question's tokens. */
+    /** The hash of the shared lookup (upper half) and that of the last live question's tokens; or a {@link #getSecondHalf}. */
     private static final int HASHES = 1;
 
     /** The time of the last live outcome (upper half), and the index of the first node of the waiters. */
@@ -31,6 +31,8 @@ final class LinkDetails {
 
     private long[][] pages = new long[1][];
     private int endCount;
+
+    SealingTokens sealingTokens = new SealingTokens();
 
     /** A node is a waiter and, below it, the index of the next node. Index 0 ends a list. */
     private long[] nodes = new long[2];
@@ -50,15 +52,15 @@ final class LinkDetails {
         return endCount >> 1;
     }
 
-    /** Returns the id of the new link's first end. The end on {@code side} (0 or 1) gets {@code token} and {@code lookupHash}. */
-    int addLink(int side, long token, long otherToken, int lookupHash) {
+    /** Returns the id of the new link's first end. The end on {@code side} (0 or 1) gets {@code token} and {@code secondHalf}. */
+    int addLink(int side, long token, long otherToken, long secondHalf) {
         int id = endCount;
         if (getOffset(id) == 0) {
             addPage();
         }
         long[] page = getPage(id);
         page[getOffset(id + side) + TOKEN] = token;
-        page[getOffset(id + side) + HASHES] = (long) lookupHash << 32;
+        page[getOffset(id + side) + HASHES] = secondHalf;
         page[getOffset(id + 1 - side) + TOKEN] = otherToken;
         endCount = id + 2;
         return id;
@@ -75,12 +77,18 @@ final class LinkDetails {
     /** Keeps only the links whose first ends are {@code ids}, and numbers their ends from 0 in that order. */
     void retainLinks(IntArrayList ids) {
         long[][] oldPages = pages;
+        SealingTokens oldTokens = sealingTokens;
+        sealingTokens = new SealingTokens();
         pages = new long[1][];
         endCount = 0;
         for (int index = 0; index < ids.size(); index++) {
             int oldId = ids.getInt(index);
             int id = addLink(0, 0, 0, 0);
             System.arraycopy(oldPages[oldId >> PAGE_SHIFT], getOffset(oldId), getPage(id), getOffset(id), 2 * STRIDE);
+            for (int side = 0; side < 2; side++) {
+                sealingTokens.setToken(
+                        id + side, oldTokens.getHalf(oldId + side, 0), oldTokens.getHalf(oldId + side, 1));
+            }
         }
     }
 
@@ -90,6 +98,15 @@ final class LinkDetails {
 
     void setToken(int id, long token) {
         getPage(id)[getOffset(id) + TOKEN] = token;
+    }
+
+    /** An end that has only been looked up, and with one link token, has that token's second half in place of both hashes. */
+    long getSecondHalf(int id) {
+        return getPage(id)[getOffset(id) + HASHES];
+    }
+
+    void setSecondHalf(int id, long half) {
+        getPage(id)[getOffset(id) + HASHES] = half;
     }
 
     int getTokenHash(int id) {
@@ -117,7 +134,7 @@ final class LinkDetails {
         setHashes(id, getTokenHash(id), hash);
     }
 
-    private void setHashes(int id, int tokenHash, int lookupHash) {
+    void setHashes(int id, int tokenHash, int lookupHash) {
         getPage(id)[getOffset(id) + HASHES] = (long) lookupHash << 32 | Integer.toUnsignedLong(tokenHash);
     }
 

@@ -3,7 +3,6 @@ package org.hopproof.verifier.evaluation;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import org.hopproof.core.commitment.PeerClaimOpener;
-import org.hopproof.core.crypto.SecretHash;
 import org.hopproof.core.path.NormalizedPath;
 import org.hopproof.core.verdict.Answer;
 import org.hopproof.core.verdict.Reason;
@@ -24,7 +23,8 @@ import org.jspecify.annotations.Nullable;
  * flight, or not at all. The caller holds the lock of its cache. Confined to one event loop.
  *
  * <p>A path with both halves of the token has a lookup first, whatever other paths have done at that end, so neither a
- * silent prover nor a forged token delays it. The paths with one token share an end's lookup, and meanwhile a path with
+ * silent prover nor a forged token delays it. Any other path looks up the end's sealing token, if it has one.
+ * The paths with one token share an end's lookup, and meanwhile a path with
  * another token has a private one. An end has one live question with tokens at a time, and one without. Token candidates that could occupy
  * it for longer pass a {@link TokenSearcher} first.
  */
@@ -106,13 +106,7 @@ final class AnswerFetcher {
         Querier querier = source.querier;
         int end = querier.getCache()
                 .addLinkWithLookup(
-                        prover,
-                        proverIndex,
-                        subject,
-                        subjectIndex,
-                        firstHalf,
-                        halves[2 - 2 * side],
-                        hashHalves(firstHalf, secondHalf));
+                        prover, proverIndex, subject, subjectIndex, firstHalf, halves[2 - 2 * side], secondHalf);
         if (end == AnswerCache.NO_END) {
             return false;
         }
@@ -134,10 +128,6 @@ final class AnswerFetcher {
     private void loadHalves(Evaluation evaluation, PathSource source, int hop) {
         tokenHop = hop;
         source.store.loadTokenHalves(evaluation.pathId, hop, halves);
-    }
-
-    private static int hashHalves(long firstHalf, long secondHalf) {
-        return (int) SecretHash.addWord(firstHalf, secondHalf);
     }
 
     /** See {@link NormalizedPath#isSubjectAllowed}, which restricts only a network that the path repeats. */
@@ -193,8 +183,11 @@ final class AnswerFetcher {
             long secondHalf = getTokenHalf(evaluation, endIndex, 1);
             cache.offerLinkToken(end, firstHalf);
             cache.offerLinkToken(end ^ 1, getTokenHalf(evaluation, endIndex ^ 1, 0));
+            if (firstHalf <= 0 || secondHalf <= 0) {
+                firstHalf = cache.getSealingHalf(end, 0);
+                secondHalf = cache.getSealingHalf(end, 1);
+            }
             if (firstHalf > 0
-                    && secondHalf > 0
                     && !needsClaim
                     && awaitLookup(evaluation, querier, endIndex, end, firstHalf, secondHalf)) {
                 return Reason.NONE;
@@ -303,7 +296,7 @@ final class AnswerFetcher {
     private boolean awaitLookup(
             Evaluation evaluation, Querier querier, int endIndex, int end, long firstHalf, long secondHalf) {
         AnswerCache cache = querier.getCache();
-        int hash = hashHalves(firstHalf, secondHalf);
+        int hash = AnswerCache.hashHalves(firstHalf, secondHalf);
         int flags = evaluation.getEndFlags(endIndex);
         boolean hasSharedLookup = cache.hasFlag(end, AnswerCache.LOOKING_UP);
         if (hasSharedLookup && cache.getLookupHash(end) == hash) {

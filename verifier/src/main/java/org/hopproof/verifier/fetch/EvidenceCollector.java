@@ -37,6 +37,10 @@ public final class EvidenceCollector {
                     for (int side = 0; side < 2; side++) {
                         cache.setAnswerToken(end ^ side, shared.getAnswerToken(sharedEnd ^ side));
                         cache.offerLinkToken(end ^ side, shared.getLinkToken(sharedEnd ^ side));
+                        cache.setSealingToken(
+                                end ^ side,
+                                shared.getSealingHalf(sharedEnd ^ side, 0),
+                                shared.getSealingHalf(sharedEnd ^ side, 1));
                     }
                 }
             }

@@ -1,6 +1,7 @@
 package org.hopproof.verifier.fetch;
 
 import org.hopproof.core.proof.LeafAddress;
+import org.hopproof.core.sealed.TokenKind;
 import org.hopproof.log.directory.Directory;
 import org.hopproof.verifier.cache.AnswerCache;
 
@@ -23,13 +24,18 @@ final class OpenQuestion extends Slot<Querier> {
     /** {@link AnswerCache#LOOKING_UP} or one of the two flags of {@link AnswerCache#ASKING}. */
     int kind;
 
+    /** Whether its querier keeps evidence. */
+    boolean needsProof;
+
     // Of a live question. The hash is of all the route's candidates, including those that a search has excluded.
     int tokenHash;
     int tokenCount;
     int subjectEpoch;
 
     // Of a lookup.
+    /** May have {@link AnswerCache#LOOKUP_TOKEN_BIT}. */
     long firstHalf;
+
     long secondHalf;
     long waiter;
 
@@ -45,6 +51,14 @@ final class OpenQuestion extends Slot<Querier> {
 
     boolean isLookup() {
         return kind == AnswerCache.LOOKING_UP;
+    }
+
+    TokenKind getTokenKind() {
+        return firstHalf < AnswerCache.LOOKUP_TOKEN_BIT ? TokenKind.LINK : TokenKind.LOOKUP;
+    }
+
+    long getBareFirstHalf() {
+        return firstHalf & ~AnswerCache.LOOKUP_TOKEN_BIT;
     }
 
     boolean isPrivateLookup() {

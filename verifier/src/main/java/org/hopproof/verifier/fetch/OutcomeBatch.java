@@ -7,7 +7,6 @@ import java.util.List;
 import org.hopproof.core.crypto.LaneSelector;
 import org.hopproof.core.proof.Proofs;
 import org.hopproof.core.sealed.AnswerBatch;
-import org.hopproof.core.sealed.TokenKind;
 import org.hopproof.core.verdict.Reason;
 import org.hopproof.log.directory.Directory;
 import org.hopproof.transport.AnswerListener;
@@ -197,15 +196,17 @@ final class OutcomeBatch implements AnswerListener, SealedAnswerSource.Listener 
 
     /** Decrypts the sealed answers, and returns a bit for each answer that matches the root of its prover's current epoch. */
     private long openAnswers(int count) {
+        boolean needsProofs = false;
         for (int index = 0; index < count; index++) {
             OpenQuestion question = questions.getSlot(tags[index]);
+            needsProofs |= question.needsProof;
             if (openingLengths[index] <= MALFORMED || !question.isCurrent(log)) {
                 batch.addRejectedAnswer();
             } else if (question.isLookup()) {
                 batch.addSealedAnswer(
                         question.address,
-                        TokenKind.LINK,
-                        question.firstHalf,
+                        question.getTokenKind(),
+                        question.getBareFirstHalf(),
                         question.secondHalf,
                         answers,
                         getOpeningOffset(index),
@@ -214,7 +215,7 @@ final class OutcomeBatch implements AnswerListener, SealedAnswerSource.Listener 
                 batch.addLiveAnswer(question.address, answers, getOpeningOffset(index), openingLengths[index]);
             }
         }
-        return batch.openAnswers();
+        return needsProofs ? batch.openAnswers() : batch.checkAnswers();
     }
 
     private void writeOtherOutcome(OpenQuestion question, int index, boolean isValid) {

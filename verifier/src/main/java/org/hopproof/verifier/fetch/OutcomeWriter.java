@@ -3,9 +3,12 @@ package org.hopproof.verifier.fetch;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
 import org.hopproof.core.commitment.PeerClaimOpener;
+import org.hopproof.core.commitment.PeerClaims;
 import org.hopproof.core.proof.LeafAddress;
 import org.hopproof.core.proof.PeerLocks;
 import org.hopproof.core.proof.Proofs;
+import org.hopproof.core.sealed.LookupToken;
+import org.hopproof.core.sealed.TokenKind;
 import org.hopproof.core.verdict.Answer;
 import org.hopproof.core.verdict.Evidence;
 import org.hopproof.core.verdict.Reason;
@@ -77,9 +80,13 @@ final class OutcomeWriter {
             if (cachedAnswer == Answer.NONE || (cachedAnswer == Answer.NOT_PROVIDER && answer == Answer.PEER)) {
                 storeAnswer(question, cache, end, answer, bytes, offset);
             }
-            cache.setWord(end, cache.getWord(end) | LinkEnd.UNSEALED);
-            if (cache.getAnswerToken(end) == 0) {
-                cache.setLinkToken(end, question.firstHalf);
+            // A lookup token's entry has no peer key, so a link token may still add to it.
+            if (question.getTokenKind() == TokenKind.LINK) {
+                cache.setWord(end, cache.getWord(end) | LinkEnd.UNSEALED);
+                if (cache.getAnswerToken(end) == 0) {
+                    cache.setLinkToken(end, question.firstHalf);
+                }
+                cache.setSealingToken(end, question.firstHalf, question.secondHalf);
             }
         }
         wakeWaiters(question, cache, end, outcome);
@@ -99,6 +106,15 @@ final class OutcomeWriter {
         cache.setOutcomeMillis(end, log.getNowMillis());
         cache.setAnswerToken(end, answerToken);
         cache.setTokenHash(end, question.tokenHash);
+        int tokenOffset = offset - AnswerListener.PEER_FIELDS_LENGTH + PeerClaims.LOOKUP_TOKEN_OFFSET;
+        long firstHalf = isProvider ? LookupToken.readFirstHalf(bytes, tokenOffset) : 0;
+        if (firstHalf != 0) {
+            cache.setSealingToken(
+                    end, firstHalf | AnswerCache.LOOKUP_TOKEN_BIT, LookupToken.readSecondHalf(bytes, tokenOffset));
+        } else if (unsealedFlag == 0) {
+            // The sealing token has opened nothing in this epoch, and would delay the next question too.
+            cache.setSealingToken(end, 0, 0);
+        }
         boolean hasOtherMember = !question.isAboutOwnLeaf() && question.subjectEpoch != 0;
         if (!isProvider && hasOtherMember && getAnswer(cache, end ^ 1) != Answer.PROVIDER) {
             addClaim(question, cache, end, bytes, offset - AnswerListener.PEER_FIELDS_LENGTH);

@@ -4,7 +4,6 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import org.hopproof.core.crypto.LaneSelector;
 import org.hopproof.core.crypto.Sha256;
 import org.hopproof.core.sealed.LookupIdBatch;
-import org.hopproof.core.sealed.TokenKind;
 import org.hopproof.core.verdict.Reason;
 import org.hopproof.log.directory.Directory;
 import org.hopproof.transport.Question;
@@ -120,6 +119,7 @@ public final class QuestionDispatcher {
             long waiter) {
         OpenQuestion lookup = questions.allocateSlot(querier);
         lookup.setEnd(prover, proverIndex, subject, subjectIndex, end, log);
+        lookup.needsProof = querier.hasEvidence();
         lookup.isOfNewLink = true;
         lookup.isShared = true;
         queueLookup(lookup, firstHalf, secondHalf, waiter);
@@ -128,6 +128,7 @@ public final class QuestionDispatcher {
     private OpenQuestion addQuestion(Querier querier, int end) {
         AnswerCache cache = querier.getCache();
         OpenQuestion added = questions.allocateSlot(querier);
+        added.needsProof = querier.hasEvidence();
         added.setEnd(
                 cache.getAsn(end),
                 LinkEnd.getIndex(cache.getWord(end)),
@@ -203,8 +204,8 @@ public final class QuestionDispatcher {
             OpenQuestion lookup = questions.getSlot(unsentLookups.getInt(first + index));
             idBatch.addLookup(
                     lookup.address,
-                    TokenKind.LINK,
-                    lookup.firstHalf,
+                    lookup.getTokenKind(),
+                    lookup.getBareFirstHalf(),
                     lookup.secondHalf,
                     ids,
                     index * LookupIdBatch.ID_LENGTH);
