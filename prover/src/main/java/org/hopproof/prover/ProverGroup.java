@@ -5,26 +5,21 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.io.Closeable;
 import java.io.IOException;
 import java.security.SecureRandom;
-import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicIntegerArray;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.hopproof.core.path.Asn;
 import org.hopproof.log.client.LogClient;
 import org.hopproof.log.client.LogMirror;
 import org.hopproof.log.client.LogView;
 import org.hopproof.log.directory.Directory;
-import org.hopproof.log.directory.NetworkKeys;
 import org.hopproof.net.Clock;
 import org.hopproof.net.DurableFiles;
 import org.hopproof.net.Fingerprint;
@@ -39,8 +34,6 @@ import org.hopproof.prover.state.LocalWriter;
 import org.hopproof.prover.state.NetworkOrigin;
 import org.hopproof.prover.state.StateCache;
 import org.hopproof.prover.state.StateDriver;
-import org.hopproof.prover.state.StateView;
-import org.hopproof.prover.state.States;
 import org.hopproof.prover.state.WriterKey;
 import org.hopproof.prover.state.proto.NetworkState;
 import org.hopproof.prover.store.DataDirectoryLock;
@@ -61,12 +54,6 @@ import org.slf4j.LoggerFactory;
 public final class ProverGroup implements QuestionHandler, Closeable {
     private static final Logger LOGGER = LoggerFactory.getLogger(ProverGroup.class);
 
-    /**
-     * How long the mirror withholds a sync while the host builds the trees of other hosts' epochs. A verifier that sees
-     * its own epoch without the tree can decide no route.
-     */
-    private static final long TREE_WAIT_MILLIS = 100;
-
     final QuestionCounters questionCounters;
 
     private final Fingerprint host;
@@ -81,15 +68,12 @@ public final class ProverGroup implements QuestionHandler, Closeable {
     private final LogMirror mirror;
     private final Responder responder;
     private final FileUpdater fileUpdater;
-    private final AtomicLong credentialVersion = new AtomicLong();
+    private final ViewDispatcher dispatcher;
     private final AtomicIntegerArray stateCounts = new AtomicIntegerArray(State.values().length);
-    private final Queue<CompletableFuture<?>> awaitedTrees = new ConcurrentLinkedQueue<>();
     private final CompletableFuture<Void> ready = new CompletableFuture<>();
 
-    private volatile KeyDirectory keyDirectory;
     private volatile @Nullable BundlePublisher publisher;
     private volatile boolean isReplaced;
-    private volatile boolean haveKeysChanged = true;
     private Map<State, Integer> loggedCounts = Map.of();
 
     private ProverGroup(
@@ -107,19 +91,21 @@ public final class ProverGroup implements QuestionHandler, Closeable {
         this.clock = clock;
         host = key.getFingerprint();
         LogView unsynced = LogView.createUnsynced(Directory.createEmpty(client.getFederation()));
-        keyDirectory = new KeyDirectory(unsynced.directory(), origins.size());
+
         questionCounters = new QuestionCounters(origins.size());
         provers = IntStream.range(0, origins.size())
                 .mapToObj(index -> new Prover(this, index, origins.get(index), unsynced))
                 .toList();
         provers.forEach(prover -> proverByAsn.put(prover.getAsn(), prover));
         stateCounts.set(State.STARTING.ordinal(), provers.size());
+        fileUpdater = new FileUpdater(files, key, origins, provers);
+        dispatcher = new ViewDispatcher(provers, proverByAsn, client, fileUpdater, unsynced.directory());
         LocalWriter writer =
                 new LocalWriter(client.getFederation(), key, limits, new RetainingScheme(), clock, new SecureRandom());
-        driver = new StateDriver(writer, origins, client, cache, new RecordListener(), executor);
+        driver = new StateDriver(writer, origins, client, cache, dispatcher, executor);
         mirror = driver.getMirror();
         responder = new Responder(mirror, questionCounters);
-        fileUpdater = new FileUpdater(files, key, origins, provers);
+
         mirror.addListener(view -> reportStates());
     }
 
@@ -203,7 +189,7 @@ public final class ProverGroup implements QuestionHandler, Closeable {
 
     /** Returns a number that changes after any network's credential has been replaced. */
     public long getCredentialVersion() {
-        return credentialVersion.get();
+        return dispatcher.getCredentialVersion();
     }
 
     /** Returns why the cache lacks a record that is in effect, or nothing. */
@@ -286,7 +272,7 @@ public final class ProverGroup implements QuestionHandler, Closeable {
     }
 
     KeyDirectory getKeyDirectory() {
-        return keyDirectory;
+        return dispatcher.getKeyDirectory();
     }
 
     @Nullable
@@ -310,7 +296,7 @@ public final class ProverGroup implements QuestionHandler, Closeable {
     /** @param replacement completes with the tree if that replaces a served one; null otherwise */
     void buildTree(Runnable task, @Nullable CompletableFuture<?> replacement) {
         if (replacement != null) {
-            awaitedTrees.add(replacement);
+            dispatcher.awaitTree(replacement);
         }
         executor.execute(TaskGuard.guardTask(task));
     }
@@ -356,76 +342,6 @@ public final class ProverGroup implements QuestionHandler, Closeable {
         @Override
         public byte[] computeRoot(NetworkState state, Directory directory) {
             return proverByAsn.get(state.getAsn()).trees.buildPending(state);
-        }
-    }
-
-    @SuppressWarnings("ReferenceEquality") // An unchanged record or directory is the same object.
-    private final class RecordListener implements StateDriver.Listener {
-        private @Nullable Directory lastDirectory;
-
-        @Override
-        public boolean beginViews(Directory directory) {
-            KeyDirectory previous = keyDirectory;
-            if (directory != lastDirectory) {
-                lastDirectory = directory;
-                keyDirectory = previous.update(directory);
-            }
-            return keyDirectory != previous;
-        }
-
-        @Override
-        public void applyView(int asn, StateView view) {
-            Prover prover = proverByAsn.get(asn);
-            NetworkState previous = prover.findRecord();
-            NetworkState record = view.cached() == null ? previous : view.cached();
-            if (record != null
-                    && (prover.trees.listKeys().isEmpty()
-                            || previous == null
-                            || !record.getKeys().equals(previous.getKeys()))) {
-                prover.trees.setKeys(States.listKeys(record));
-                haveKeysChanged = true;
-            }
-            NetworkState cached = view.cached();
-            NetworkState earlier = prover.getView().cached();
-            prover.setView(view);
-            if (record != null && previous != null && !record.getCredentials().equals(previous.getCredentials())) {
-                credentialVersion.incrementAndGet();
-            }
-            if (haveKeysChanged
-                    || (cached != null
-                            && (earlier == null || !cached.getWritersList().equals(earlier.getWritersList())))) {
-                fileUpdater.requestUpdate();
-            }
-            prover.trees.update();
-        }
-
-        @Override
-        public void finishViews() {
-            if (haveKeysChanged) {
-                haveKeysChanged = false;
-                mirror.getClient().setHostedKeys(listHostedKeys());
-            }
-            List<CompletableFuture<?>> trees = new ArrayList<>();
-            for (CompletableFuture<?> tree = awaitedTrees.poll(); tree != null; tree = awaitedTrees.poll()) {
-                trees.add(tree);
-            }
-            CompletableFuture.allOf(trees.toArray(CompletableFuture<?>[]::new))
-                    .completeOnTimeout(null, TREE_WAIT_MILLIS, TimeUnit.MILLISECONDS)
-                    .join();
-        }
-
-        /** A register that lists this host admits it under any key. */
-        private List<Map.Entry<Integer, NetworkKeys>> listHostedKeys() {
-            List<NetworkKeys> anyKeys = List.of(NetworkKeys.generate());
-            return provers.stream()
-                    .flatMap(prover -> (prover.trees.listKeys().isEmpty() ? anyKeys : prover.trees.listKeys())
-                            .stream().map(keys -> Map.entry(prover.getAsn(), keys)))
-                    .toList();
-        }
-
-        @Override
-        public CompletableFuture<?> publishBundle(NetworkState state, boolean isRequired) {
-            return proverByAsn.get(state.getAsn()).trees.publishPending(state, isRequired);
         }
     }
 

@@ -176,50 +176,6 @@ public final class Commands {
                 new HostOperation.UnbindHost(asn, directory.getNetwork(asn).revision(), host));
     }
 
-    /** Empties the slot of {@code host}, which must not be the committer. */
-    public static Command removeStandby(Directory directory, int asn, NetworkKeys keys, Fingerprint host) {
-        return sign(
-                directory,
-                keys,
-                new HostOperation.RemoveStandby(asn, directory.getNetwork(asn).revision(), host));
-    }
-
-    /**
-     * Makes the standby {@code host} the committer and raises the fence. It is rejected if the member's epoch, security
-     * sequence number, keys or hosts have changed since {@code directory}.
-     */
-    public static Command takeOver(Directory directory, int asn, NetworkKeys keys, Fingerprint host) {
-        NetworkRecord network = directory.getNetwork(asn);
-        return sign(
-                directory,
-                keys,
-                new HostOperation.TakeOver(
-                        asn, network.revision(), network.lastEpoch(), network.securitySequence(), host));
-    }
-
-    /**
-     * Raises the fence by twice {@code roundTripCount} and keeps the committer, with takeovers by {@code standby} and
-     * back. Append the commands in one request, so that no reader sees {@code standby} as the committer.
-     */
-    public static List<Command> raiseFence(
-            Directory directory, int asn, NetworkKeys keys, Fingerprint standby, int roundTripCount) {
-        NetworkRecord network = directory.getNetwork(asn);
-        Fingerprint committer = directory.getHostFingerprint(network.slots().getCommitterIndex());
-        List<Command> commands = new ArrayList<>();
-        for (int index = 0; index < 2 * roundTripCount; index++) {
-            commands.add(sign(
-                    directory,
-                    keys,
-                    new HostOperation.TakeOver(
-                            asn,
-                            network.revision() + index,
-                            network.lastEpoch(),
-                            network.securitySequence(),
-                            index % 2 == 0 ? standby : committer)));
-        }
-        return commands;
-    }
-
     /**
      * Publishes the route of {@code host}. {@code asn} is any member that is bound to that host. Replicas accept it only
      * from that host or from the federation operator.
@@ -240,7 +196,7 @@ public final class Commands {
 
     /**
      * Commits {@code root} as {@code epoch}, which must be {@link Directory#getLastEpoch} plus 1. It cites the fence of
-     * {@code directory}, so the caller must be the committer in that directory.
+     * {@code directory}.
      */
     public static Command commit(
             Directory directory, int asn, NetworkKeys keys, int epoch, int shapeNumber, int leafCount, byte[] root) {
@@ -264,13 +220,7 @@ public final class Commands {
         return sign(directory, keys, new Operation.RaiseSecuritySequence(asn, fence, previous, next));
     }
 
-    /** Raises the ledger sequence number of {@code host}. {@code asn} is any member that is bound to that host. */
-    public static Command checkpointLedger(
-            Directory directory, int asn, NetworkKeys keys, Fingerprint host, long sequence) {
-        return sign(directory, keys, new HostOperation.CheckpointLedger(asn, host, sequence));
-    }
-
-    private static Command sign(Directory directory, NetworkKeys keys, Operation operation) {
+    static Command sign(Directory directory, NetworkKeys keys, Operation operation) {
         return Command.sign(directory.getFederation(), keys.getSigner(), operation);
     }
 }

@@ -40,11 +40,6 @@ public final class NetworkKeys {
                 Arrays.copyOfRange(secret, SigningKey.KEY_LENGTH, LENGTH));
     }
 
-    /** Returns keys with the same signing key, from which no shared secret of these keys can be computed. */
-    public NetworkKeys withoutAgreementSecret() {
-        return new NetworkKeys(signer.getSecret(), new byte[SigningKey.KEY_LENGTH]);
-    }
-
     /** Returns both private keys. */
     public byte[] toBytes() {
         return Binary.encode(output -> output.writeBytes(signer.getSecret()).writeBytes(agreementSecret));

@@ -208,10 +208,10 @@ class DirectoryEditorTest {
     void ledgerSequenceOnlyRisesAndOnlyThroughAHostedNetwork() {
         append(createBinding(HOST));
         Directory directory = log.getDirectory();
-        append(Commands.checkpointLedger(directory, ASN, keys, HOST.fingerprint(), 7));
-        append(Commands.checkpointLedger(directory, ASN, keys, HOST.fingerprint(), 5));
+        append(OldCommands.checkpointLedger(directory, ASN, keys, HOST.fingerprint(), 7));
+        append(OldCommands.checkpointLedger(directory, ASN, keys, HOST.fingerprint(), 5));
 
-        assertThat(append(Commands.checkpointLedger(directory, OTHER_ASN, otherKeys, HOST.fingerprint(), 9))
+        assertThat(append(OldCommands.checkpointLedger(directory, OTHER_ASN, otherKeys, HOST.fingerprint(), 9))
                         .isAccepted())
                 .isFalse();
         assertThat(log.getDirectory().getLedgerSequence(0)).isEqualTo(7);
@@ -230,7 +230,7 @@ class DirectoryEditorTest {
     void blocksAndSnapshotsReproduceTheDirectory() {
         append(createBinding(HOST));
         append(createCommit(keys, 1, 1));
-        append(Commands.checkpointLedger(log.getDirectory(), ASN, keys, HOST.fingerprint(), 7));
+        append(OldCommands.checkpointLedger(log.getDirectory(), ASN, keys, HOST.fingerprint(), 7));
         append(Commands.revoke(log.getDirectory(), log.getFederationKey(), OTHER_ASN));
         append(Commands.setReplicas(log.getDirectory(), log.getFederationKey(), List.of(OTHER_HOST)));
         DirectoryEditor editor = new DirectoryEditor(Directory.createEmpty(log.getFederation()));

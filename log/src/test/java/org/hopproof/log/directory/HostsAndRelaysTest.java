@@ -83,7 +83,7 @@ class HostsAndRelaysTest {
     }
 
     private Command createTakeover(int number) {
-        return Commands.takeOver(getDirectory(), ASN, keys, getKey(number));
+        return OldCommands.takeOver(getDirectory(), ASN, keys, getKey(number));
     }
 
     private int[] getSlots() {
@@ -98,8 +98,8 @@ class HostsAndRelaysTest {
         Command addition = addHost(2);
         addHost(3);
         assertThatThrownBy(() -> addHost(4)).hasMessageContaining("limit of 3 hosts");
-        assertRejected(Commands.removeStandby(getDirectory(), ASN, keys, getKey(1)), "is the committer");
-        Command removal = apply(Commands.removeStandby(getDirectory(), ASN, keys, getKey(2)));
+        assertRejected(OldCommands.removeStandby(getDirectory(), ASN, keys, getKey(1)), "is the committer");
+        Command removal = apply(OldCommands.removeStandby(getDirectory(), ASN, keys, getKey(2)));
         assertThat(getSlots()).containsExactly(0, -1, 2);
         assertThat(List.of(-1, 0, 1, 2))
                 .map(host -> getDirectory().isHostedBy(0, host))
@@ -110,7 +110,7 @@ class HostsAndRelaysTest {
         assertRejected(removal, "follows revision");
         assertThat(getSlots()).containsExactly(0, 1, 2);
         assertThat(getDirectory().findHostAddress(1)).isNull();
-        apply(Commands.checkpointLedger(getDirectory(), ASN, keys, getKey(3), 7));
+        apply(OldCommands.checkpointLedger(getDirectory(), ASN, keys, getKey(3), 7));
         assertThat(List.of(0, 1, 2)).map(getDirectory()::getLedgerSequence).containsExactly(0L, 0L, 7L);
     }
 
@@ -220,7 +220,7 @@ class HostsAndRelaysTest {
         assertThat(routed.findHostRoute(0)).isNull();
         assertThat(routed.findHostRoute(1)).isEqualTo(createRoute(2, 1));
 
-        apply(Commands.checkpointLedger(routed, ASN, keys, getKey(2), 1));
+        apply(OldCommands.checkpointLedger(routed, ASN, keys, getKey(2), 1));
         assertThat(getDirectory().sharesHosts(routed)).isTrue();
         Directory fromSnapshot = Binary.decode(Binary.encode(getDirectory()::writeTo), routed::readSuccessor);
         assertThat(fromSnapshot.findHostRoute(1))

@@ -21,6 +21,7 @@ import org.hopproof.log.directory.Directory;
 import org.hopproof.log.directory.DirectoryEditor;
 import org.hopproof.log.directory.HostRoute;
 import org.hopproof.log.directory.NetworkKeys;
+import org.hopproof.log.directory.OldCommands;
 import org.hopproof.log.register.CiphertextHash;
 import org.hopproof.log.register.LogEditor;
 import org.hopproof.log.register.LogRequest;
@@ -58,7 +59,7 @@ class DecoderFuzzTest {
                         .get(0),
                 Commands.bindHost(admitted, 1, keys, HOST),
                 Commands.commit(admitted, 1, keys, 1, 3, new byte[32]),
-                Commands.checkpointLedger(admitted, 1, keys, HOST.fingerprint(), 1),
+                OldCommands.checkpointLedger(admitted, 1, keys, HOST.fingerprint(), 1),
                 Commands.rotateKeys(admitted, 2, keys, NetworkKeys.generate()),
                 Commands.revoke(admitted, log.getFederationKey(), 3),
                 Commands.setReplicas(admitted, log.getFederationKey(), List.of(HOST))));
@@ -69,10 +70,10 @@ class DecoderFuzzTest {
                 current -> Commands.addUnsharedRelay(current, 1, keys, HOST),
                 current -> Commands.setHostRoute(current, 1, keys, standby, new HostRoute(new byte[32], new int[] {0})),
                 current -> Commands.removeUnsharedRelay(current, 1, keys, HOST.fingerprint()),
-                current -> Commands.takeOver(current, 1, keys, standby),
+                current -> OldCommands.takeOver(current, 1, keys, standby),
                 current -> Commands.commit(current, 1, keys, 2, 3, new byte[32]),
                 current -> Commands.raiseSecuritySequence(current, 1, keys, 0, 5),
-                current -> Commands.removeStandby(current, 1, keys, HOST.fingerprint()),
+                current -> OldCommands.removeStandby(current, 1, keys, HOST.fingerprint()),
                 current -> Commands.unbindHost(current, 1, keys, standby),
                 current -> Commands.addRelays(current, log.getFederationKey(), List.of(HOST)),
                 current -> Commands.removeRelay(current, log.getFederationKey(), HOST.fingerprint()));

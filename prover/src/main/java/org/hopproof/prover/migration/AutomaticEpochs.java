@@ -10,7 +10,6 @@ import org.hopproof.core.migration.Leaves;
 import org.hopproof.core.policy.Policy;
 import org.hopproof.log.directory.Directory;
 import org.hopproof.net.Binary;
-import org.hopproof.prover.budget.BudgetState;
 import org.hopproof.prover.migration.OldCommitment.Claim;
 import org.hopproof.relay.bundle.BundleHeader;
 import org.jspecify.annotations.Nullable;
@@ -21,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param hasDisclosureLimit whether a limit kept the network from sealing
  */
-record AutomaticEpochs(OldNetwork network, BudgetState budget, boolean hasDisclosureLimit, Directory directory) {
+record AutomaticEpochs(OldNetwork network, OldBudget budget, boolean hasDisclosureLimit, Directory directory) {
     /** Returns the initial policy as the commitment of epoch 0, from which the first one was planned. */
     static OldCommitment createInitialRow(OldNetwork network, Policy policy, int leafCount) {
         byte[] seed = Sha256.hash(Binary.encode(output -> {

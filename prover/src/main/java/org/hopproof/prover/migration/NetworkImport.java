@@ -19,7 +19,6 @@ import org.hopproof.log.directory.NetworkKeys;
 import org.hopproof.net.Fingerprint;
 import org.hopproof.net.HostRecord;
 import org.hopproof.prover.budget.BudgetSettings;
-import org.hopproof.prover.budget.BudgetState;
 import org.hopproof.prover.state.AccessChanges;
 import org.hopproof.prover.state.AsnLists;
 import org.hopproof.prover.state.Change;
@@ -175,11 +174,11 @@ public final class NetworkImport implements NetworkOrigin {
         }
         List<Fingerprint> bound = States.listBoundHosts(directory, asn());
         List<Fingerprint> hosts = selectHosts(bound, secrets, requests);
-        NetworkState state = addPolicy(convertSecrets(secrets), BudgetState.decode(secrets.budgetState()), directory);
+        NetworkState state = addPolicy(convertSecrets(secrets), OldBudget.decode(secrets.budgetState()), directory);
         List<Fingerprint> payers =
                 !secrets.listHosts().isEmpty() && secrets.listHosts().containsAll(bound) ? secrets.listHosts() : bound;
         long resetMillis = Stream.of(secrets, network.secrets())
-                .mapToLong(version -> BudgetState.decode(version.budgetState()).getResetMillis())
+                .mapToLong(version -> OldBudget.decode(version.budgetState()).resetMillis())
                 .reduce(0, Math::max);
         state = LedgerSum.addLedgers(
                 state,
@@ -258,7 +257,7 @@ public final class NetworkImport implements NetworkOrigin {
         List<Integer> ledgerBlocks = source.listAccounts(asn()).stream()
                 .flatMap(account -> account.blockedQueriers.stream())
                 .toList();
-        var budget = BudgetState.decode(secrets.budgetState()).toConfig();
+        var budget = OldBudget.decode(secrets.budgetState()).config();
         return NetworkState.newBuilder()
                 .setFormatVersion(States.FORMAT_VERSION)
                 .setAsn(asn())
@@ -279,7 +278,7 @@ public final class NetworkImport implements NetworkOrigin {
                 .build();
     }
 
-    private NetworkState addPolicy(NetworkState state, BudgetState budget, Directory directory) {
+    private NetworkState addPolicy(NetworkState state, OldBudget budget, Directory directory) {
         OldCommitment row = selectCommitment(
                 new AutomaticEpochs(network, budget, States.getLimits(state).disclosureLimit() != null, directory),
                 directory);

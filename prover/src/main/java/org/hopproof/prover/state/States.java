@@ -42,7 +42,7 @@ public final class States {
                 .setCredentials(CredentialHashes.newBuilder()
                         .setRouter(hashCredential(routerCredential))
                         .setOperator(hashCredential(operatorCredential)))
-                .setBudget(BudgetState.derive(keys.toBytes()).toConfig())
+                .setBudget(BudgetState.deriveConfig(keys.toBytes()))
                 .setIsSealingEnabled(true)
                 .build();
     }

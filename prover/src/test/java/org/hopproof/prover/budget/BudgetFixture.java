@@ -59,8 +59,9 @@ final class BudgetFixture {
 
     void start(BudgetSettings settings) {
         host = new TestNetwork(settings).host;
-        host.applyChange(Change.of((state, context) ->
-                        state.toBuilder().setBudget(INITIAL_STATE.toConfig()).build())
+        host.applyChange(Change.of((state, context) -> state.toBuilder()
+                        .setBudget(BudgetState.deriveConfig(new byte[] {1}))
+                        .build())
                 .andThen(PolicyChanges.setPolicy(POLICY, null)));
         restart();
     }

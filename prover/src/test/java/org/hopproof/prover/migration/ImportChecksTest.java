@@ -18,6 +18,7 @@ import org.hopproof.log.directory.Command;
 import org.hopproof.log.directory.Commands;
 import org.hopproof.log.directory.Directory;
 import org.hopproof.log.directory.NetworkKeys;
+import org.hopproof.log.directory.OldCommands;
 import org.hopproof.net.Database;
 import org.hopproof.net.Fingerprint;
 import org.hopproof.net.Identity;
@@ -68,7 +69,7 @@ class ImportChecksTest {
         Directory logged = federation.getDirectory();
         Fingerprint fingerprint = federation.loadKey(host).getFingerprint();
         long sequence = logged.getLedgerSequence(logged.findHostIndex(fingerprint));
-        appendCommand(Commands.checkpointLedger(
+        appendCommand(OldCommands.checkpointLedger(
                 logged,
                 64502,
                 federation.loadImport(host).getStoredKeys(),
@@ -212,7 +213,7 @@ class ImportChecksTest {
     void removedHostCannotDeriveARecoveryKey() throws Exception {
         unpackRelease();
         NetworkKeys keys = federation.loadImport(COMMITTER).getStoredKeys();
-        appendCommand(Commands.removeStandby(
+        appendCommand(OldCommands.removeStandby(
                 federation.getDirectory(),
                 64502,
                 keys,
