@@ -74,6 +74,8 @@ final class BundleOffers implements BundlePublisher {
         final byte[] root;
         final Supplier<byte @Nullable []> builder;
         final CompletableFuture<Void> sent = new CompletableFuture<>();
+        final CompletableFuture<Void> settled = new CompletableFuture<>();
+        final List<RelayLink> refusingLinks = new ArrayList<>(0);
         final List<Read> reads = new ArrayList<>(0);
         volatile List<RelayLink> storingLinks = List.of();
 
@@ -97,6 +99,11 @@ final class BundleOffers implements BundlePublisher {
         @Override
         public CompletableFuture<Void> whenSent() {
             return sent.copy();
+        }
+
+        @Override
+        public CompletableFuture<Void> whenSettled() {
+            return settled.copy();
         }
 
         @Override
@@ -232,6 +239,8 @@ final class BundleOffers implements BundlePublisher {
             }
             case BundleFrames.READ -> receiveRead(new Read(link, BundleFrames.readChunk(frame)));
             case BundleFrames.STORED -> BundleFrames.readHeaders(frame).forEach(header -> recordStored(link, header));
+            case BundleFrames.OVERSIZED ->
+                BundleFrames.readHeaders(frame).forEach(header -> recordOversized(link, header));
             default -> {}
         }
         startBuilds();
@@ -269,6 +278,18 @@ final class BundleOffers implements BundlePublisher {
                     evictBundle(offer);
                 }
                 offer.sent.complete(null);
+                offer.settled.complete(null);
+            }
+        }
+    }
+
+    private void recordOversized(RelayLink link, BundleHeader header) {
+        BundleOffer offer = findOffer(header);
+        if (offer != null) {
+            offer.refusingLinks.removeIf(other -> other.equals(link) || !links.contains(other));
+            offer.refusingLinks.add(link);
+            if (offer.refusingLinks.size() == links.size()) {
+                offer.settled.complete(null);
             }
         }
     }

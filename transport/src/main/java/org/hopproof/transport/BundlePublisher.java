@@ -17,6 +17,14 @@ public interface BundlePublisher {
          */
         CompletableFuture<Void> whenSent();
 
+        /**
+         * Completes on an event loop, once one relay has stored the bundle, or every connected relay has stated that it lacks the
+         * memory. It does not complete without a relay.
+         */
+        default CompletableFuture<Void> whenSettled() {
+            return whenSent();
+        }
+
         /** Returns the number of this host's connected relays that hold the bundle, by their own statement. */
         int getStoredRelayCount();
 

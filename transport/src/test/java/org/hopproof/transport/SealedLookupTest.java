@@ -1,5 +1,7 @@
 package org.hopproof.transport;
 
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.time.Duration;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.hopproof.net.Polling.waitUntil;
 
@@ -92,6 +94,26 @@ class SealedLookupTest implements SealedAnswerSource.Listener {
         offer = prover.endpoint.getBundlePublisher().offerBundle(PROVER, createRoot(1), bundle::toBytes);
 
         waitUntil(() -> offer.getStoredRelayCount() == 1);
+    }
+
+    @Test
+    void offerSettlesOnARefusalForItsSizeAndNotWithoutAReply() {
+        assertThat(offer.whenSettled()).succeedsWithin(Duration.ofMinutes(1));
+        offer.withdraw();
+        List<byte[]> replies = new CopyOnWriteArrayList<>();
+        prover.filter = (relay, frame) ->
+                frame[Frames.TYPE] == Frames.BUNDLES && frame[Frames.CODE] == BundleFrames.STORED && replies.add(frame)
+                        ? List.of()
+                        : List.of(frame);
+        offer = prover.endpoint.getBundlePublisher().offerBundle(PROVER, createRoot(1), bundle::toBytes);
+        waitUntil(() -> !replies.isEmpty());
+        assertThat(offer.whenSettled()).isNotDone();
+
+        replies.get(0)[Frames.CODE] = BundleFrames.OVERSIZED;
+        prover.injectFrames(2, List.of(replies.get(0)));
+
+        assertThat(offer.whenSettled()).isDone();
+        assertThat(offer.getStoredRelayCount()).isZero();
     }
 
     private static byte[] createRoot(int epoch) {

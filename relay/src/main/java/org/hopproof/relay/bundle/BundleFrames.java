@@ -18,7 +18,7 @@ import org.hopproof.relay.link.Frames;
  *       &lt;- QUERY             only if the relay missed or had to ignore the offer
  *       OFFER -&gt;             for each new bundle, and for every bundle on a new link
  *       &lt;- READ, DATA -&gt;     for each chunk, unless the relay has the bundle
- *       &lt;- STORED
+ *       &lt;- STORED            or OVERSIZED in place of the first READ
  * </pre>
  */
 public final class BundleFrames {
@@ -48,6 +48,9 @@ public final class BundleFrames {
 
     /** Between relays: headers of a {@link #SUBSCRIBE} whose bundles the sender will not fetch. */
     public static final int DECLINED = 8;
+
+    /** Headers that the host has offered, and whose bundles exceed the relay's free memory. */
+    public static final int OVERSIZED = 9;
 
     /** Between relays, in a {@link #QUERY}: asks for all expiring bundles. No network has this ASN. */
     public static final int ALL_EXPIRING_PROVER = 0;

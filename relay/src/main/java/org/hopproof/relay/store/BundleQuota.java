@@ -67,12 +67,18 @@ final class BundleQuota {
             expiringBytes += hasCapacity ? length : 0;
             return hasCapacity;
         }
-        if (usedBytes + length > capacityBytes
-                || (length > LARGE_BYTES && largeBytes + length > capacityBytes / LARGE_CAPACITY_DIVISOR)) {
+        if (isOversized(header)) {
             return false;
         }
         addBytes(length);
         return true;
+    }
+
+    /** Returns whether a main bundle with {@code header} does not fit beside the others. */
+    synchronized boolean isOversized(BundleHeader header) {
+        int length = header.getBodyLength();
+        return usedBytes + length > capacityBytes
+                || (length > LARGE_BYTES && largeBytes + length > capacityBytes / LARGE_CAPACITY_DIVISOR);
     }
 
     synchronized void releaseMemory(BundleHeader header) {

@@ -184,6 +184,8 @@ final class BundleReplicator implements Downloader.Listener {
             if (!fetch.isRunning() || (fetch.isFromAnnouncer && !fetch.hasStarted())) {
                 chooseSource(fetch);
             }
+        } else if (isHost && !header.isExpiring() && store.quota.isOversized(header)) {
+            sendHeader(peerId, BundleFrames.OVERSIZED, header);
         }
     }
 

@@ -165,6 +165,17 @@ class BundleReplicatorTest {
     }
 
     @Test
+    void hostLearnsOnlyOfABundleThatExceedsItsRelaysMemory() {
+        relays.addRelay(0, 40 * (16 + Member.SEALED_LENGTH));
+        waitUntilSpread(List.of(publishEpoch(relays.addMember(0), 0, 1, 32)));
+        assertThat(relays.oversizedCount).isZero();
+
+        publishEpoch(relays.addMember(0), 0, 1, 32);
+
+        relays.advanceUntil(() -> relays.oversizedCount > 0);
+    }
+
+    @Test
     void relayWithoutSpareMemorySendsNoQueryForAnExpiringBundle() {
         relays.addRelay(0, CAPACITY_BYTES);
         Node smallNode = relays.addRelay(0, 32 * (16 + Member.SEALED_LENGTH));

@@ -42,6 +42,7 @@ final class SimulatedRelays implements AutoCloseable {
             new PriorityQueue<>(Comparator.comparingLong(Event::nanos).thenComparingLong(Event::sequence));
     private final Map<BundleHeader, Bundle> offeredBundles = new HashMap<>();
     private long eventCount;
+    int oversizedCount;
     long totalBytes;
     long distantDataBytes;
 
@@ -92,6 +93,8 @@ final class SimulatedRelays implements AutoCloseable {
             int operation = BundleFrames.getOperation(frame);
             if (peerId < 0 && operation == BundleFrames.READ && !areHostsSilent) {
                 queueFrame(peerId, createReply(frame, header -> List.of(offeredBundles.get(header))));
+            } else if (peerId < 0 && operation == BundleFrames.OVERSIZED) {
+                oversizedCount++;
             } else if (peerId >= 0 && peerId != index && filter.test(frame)) {
                 Node target = nodes.get(peerId);
                 totalBytes += frame.writerIndex();
