@@ -1,11 +1,11 @@
 package org.hopproof.relay;
 
+import org.hopproof.relay.link.FrameSplitter;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.hopproof.net.Polling.waitUntil;
 
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
-import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
@@ -50,7 +50,7 @@ class ReplyFairnessTest {
             if (link != null && link.isReady()) {
                 int nowMicros = (int) (channel.eventLoop().ticker().nanoTime() / 1_000);
                 channel.pipeline()
-                        .context(LengthFieldBasedFrameDecoder.class)
+                        .context(FrameSplitter.class)
                         .fireChannelRead(Frames.createHeader(Frames.PONG).setInt(Frames.SOURCE_HOST, nowMicros));
             }
         }

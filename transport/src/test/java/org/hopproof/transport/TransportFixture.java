@@ -1,5 +1,6 @@
 package org.hopproof.transport;
 
+import org.hopproof.relay.link.FrameSplitter;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
@@ -7,7 +8,6 @@ import io.netty.channel.ChannelDuplexHandler;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelPipeline;
 import io.netty.channel.EventLoop;
-import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -141,7 +141,7 @@ final class TransportFixture implements AutoCloseable {
             pipeline.channel()
                     .eventLoop()
                     .execute(() -> pipeline.addAfter(
-                            pipeline.context(LengthFieldBasedFrameDecoder.class).name(),
+                            pipeline.context(FrameSplitter.class).name(),
                             "filter",
                             new ChannelDuplexHandler() {
                                 @Override

@@ -5,7 +5,6 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.handler.codec.DecoderException;
-import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
@@ -47,13 +46,10 @@ public abstract class Link extends ChannelInboundHandlerAdapter {
 
     /** Adds this link to its new channel. */
     public final void attach(SslContext tls) {
-        LengthFieldBasedFrameDecoder decoder = new LengthFieldBasedFrameDecoder(Frames.MAX_LENGTH, 0, Short.BYTES);
-        // Otherwise the buffer grows for 16 reads, and each growth copies the frames that were already handled.
-        decoder.setDiscardAfterReads(1);
         SslHandler tlsHandler = tls.newHandler(channel.alloc());
         // Each write starts a TLS record. The outbox has already joined the small frames.
         tlsHandler.setWrapDataSize(0);
-        channel.pipeline().addLast(tlsHandler, decoder, this);
+        channel.pipeline().addLast(tlsHandler, new FrameSplitter(), this);
         Future<?> ticks = channel.eventLoop()
                 .scheduleWithFixedDelay(
                         TaskGuard.guardTask(this::runTick),
