@@ -2,7 +2,6 @@ package org.hopproof.daemon;
 
 import java.io.Closeable;
 import java.io.IOException;
-import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Objects;
@@ -46,9 +45,6 @@ public final class NodeDaemon implements Closeable {
 
     /** Decrypting and splitting an update costs about half as much as a verdict from cached answers. */
     private static final int VERIFIER_LOOPS_PER_STREAM_LOOP = 2;
-
-    /** A busy stream loop collects updates for this long, since it divides them among all verifier loops. */
-    private static final Duration STREAM_POLL_INTERVAL = Duration.ofMillis(4);
 
     /** A host of more networks needs its cores to build their trees, and warms up fully afterwards. */
     private static final int MAX_EARLY_WARM_UP_NETWORK_COUNT = 16;
@@ -110,7 +106,6 @@ public final class NodeDaemon implements Closeable {
             streamTransport = Transport.createPaced(
                     "stream",
                     threadCount / VERIFIER_LOOPS_PER_STREAM_LOOP,
-                    STREAM_POLL_INTERVAL,
                     environment.interceptor());
             resources.push(streamTransport);
         }

@@ -31,7 +31,6 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.channels.ClosedChannelException;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -39,7 +38,6 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -57,7 +55,6 @@ public class Transport implements AutoCloseable {
         void interceptConnection(Address target, ChannelPipeline pipeline);
     }
 
-    private static final Duration POLL_INTERVAL = Duration.ofMillis(1);
     private static final int CONNECT_TIMEOUT_MILLIS = 10_000;
     private static final ExecutorService BACKGROUND = Executors.newFixedThreadPool(
             2 * Runtime.getRuntime().availableProcessors(), new DefaultThreadFactory("background", true));
@@ -65,11 +62,10 @@ public class Transport implements AutoCloseable {
     private final EventLoopGroup group;
     private final List<EventLoop> eventLoops = new ArrayList<>();
     private final Interceptor interceptor;
-    private final AtomicLong pollNanosPerEvent = new AtomicLong();
     private final NameResolver resolver = new NameResolver(this::resolveName);
 
     public Transport(String threadName, int threadCount, Interceptor interceptor) {
-        this(threadName, threadCount, interceptor, 0);
+        this(threadName, threadCount, interceptor, false);
     }
 
     /** For a subclass that overrides {@link #connect}, {@link #listen(Address, Consumer)} and {@link #executeInBackground}. */
@@ -79,38 +75,24 @@ public class Transport implements AutoCloseable {
         group.forEach(executor -> eventLoops.add((EventLoop) executor));
     }
 
-    /** Creates event loops that trade up to a millisecond of latency at each step for larger batches under load. */
+    /** Creates event loops that trade latency for larger batches as they get busy. See {@link PollInterval}. */
     public static Transport createPaced(String threadName, int threadCount, Interceptor interceptor) {
-        return createPaced(threadName, threadCount, POLL_INTERVAL, interceptor);
+        return new Transport(threadName, threadCount, interceptor, true);
     }
 
-    /** Creates event loops that poll at most once in {@code minInterval}. */
-    public static Transport createPaced(
-            String threadName, int threadCount, Duration minInterval, Interceptor interceptor) {
-        return new Transport(threadName, threadCount, interceptor, minInterval.toNanos());
-    }
-
-    private Transport(String threadName, int threadCount, Interceptor interceptor, long pollIntervalNanos) {
+    private Transport(String threadName, int threadCount, Interceptor interceptor, boolean isPaced) {
         IoHandlerFactory factory = Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory();
         this.interceptor = interceptor;
         group = new MultiThreadIoEventLoopGroup(
                 threadCount,
                 new DefaultThreadFactory(threadName, true),
-                pollIntervalNanos == 0
-                        ? factory
-                        : executor ->
-                                new PacedIoHandler(factory.newHandler(executor), pollIntervalNanos, pollNanosPerEvent));
+                isPaced ? executor -> new PacedIoHandler(factory.newHandler(executor)) : factory);
         group.forEach(executor -> eventLoops.add((EventLoop) executor));
         eventLoops.forEach(eventLoop -> eventLoop.terminationFuture().addListener(termination -> {
             if (!termination.isSuccess()) {
                 TaskGuard.reportFatalFailure(threadName, termination.cause());
             }
         }));
-    }
-
-    /** Makes a paced event loop wait {@code nanos} for each socket that its last poll found ready, up to 8 ms. */
-    public void setPollNanosPerEvent(long nanos) {
-        pollNanosPerEvent.set(nanos);
     }
 
     public List<EventLoop> getEventLoops() {

@@ -51,9 +51,6 @@ import org.jspecify.annotations.Nullable;
  * authenticate each other themselves. It works on however old a directory. Thread-safe.
  */
 public final class Relay implements AutoCloseable {
-    private static final long POLL_NANOS_PER_SOCKET = 5_000;
-    private static final long MAX_POLL_NANOS_PER_EVENT = 300_000;
-
     /** Past this number of connections without a hello, the oldest is closed. */
     private static final int MAX_HANDSHAKE_COUNT = 2048;
 
@@ -219,10 +216,7 @@ public final class Relay implements AutoCloseable {
         bundles.close();
     }
 
-    /** The more sockets an event loop has, the smaller its packets would be, so the longer it lets batches form. */
     private void runTick(EventLoop currentLoop) {
-        long socketCount = channels.size() / transport.getEventLoops().size();
-        transport.setPollNanosPerEvent(Math.min(MAX_POLL_NANOS_PER_EVENT, POLL_NANOS_PER_SOCKET * socketCount));
         connectPeerRelays();
         Directory directory = directorySupplier.get();
         int ownIndex = directory.findRelayIndex(ownKey);

@@ -22,9 +22,6 @@ import org.hopproof.relay.store.BundleSettings;
 
 /** A {@link Relay} with its mirror of the log and its metrics: what {@code hopproof relay} runs. Thread-safe. */
 public final class RelayDaemon implements AutoCloseable {
-    /** A message passes up to four relay loops on its way there and back, so a quiet one must not wait long. */
-    static final Duration MIN_POLL_INTERVAL = Duration.ofNanos(200_000);
-
     /** In the order of closing. */
     private final Deque<Runnable> closers;
 
@@ -45,7 +42,7 @@ public final class RelayDaemon implements AutoCloseable {
         closers.push(mirror::close);
         RelayWarmUp.run(Duration.ofSeconds(config.warmUpSeconds), environment);
         transport = Transport.createPaced(
-                "relay", config.resolveThreadCount(), MIN_POLL_INTERVAL, environment.interceptor());
+                "relay", config.resolveThreadCount(), environment.interceptor());
         closers.push(transport::close);
         Transport bundleThread = new Transport("bundles", 1, environment.interceptor());
         closers.push(bundleThread::close);

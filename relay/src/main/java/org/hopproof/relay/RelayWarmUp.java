@@ -43,7 +43,7 @@ final class RelayWarmUp {
         }
         long endNanos = System.nanoTime() + duration.toNanos();
         try (Transport transport =
-                        Transport.createPaced("warm-up", 2, RelayDaemon.MIN_POLL_INTERVAL, environment.interceptor());
+                        Transport.createPaced("warm-up", 2, environment.interceptor());
                 RelayNetwork network = new RelayNetwork()) {
             QueueBudget budget = QueueBudget.createDefault();
             for (int index = 1; index < RELAY_COUNT; index++) {

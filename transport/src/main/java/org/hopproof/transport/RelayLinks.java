@@ -57,7 +57,7 @@ final class RelayLinks {
     /** Bounds the packets that a relay gets from each host. A link with a round trip under 1 ms does not wait. */
     private static final int WRITE_INTERVAL_MILLIS = 4;
 
-    /** A host and two relays in each direction wait up to 8 ms each. */
+    /** In each direction: the write interval, and the polls of two relays and a host, twice over. */
     private static final int BATCHING_MILLIS = 48;
 
     private static final int LOOKUP_FLOW_ID = -2;

@@ -26,7 +26,7 @@ public record StallLog(Path directory) {
     /** Makes each host and relay that starts with {@code options} write its stalls to {@code directory}. */
     public static StallLog install(LabOptions options, Path directory) throws IOException {
         Path classDirectory = directory.resolve("classes");
-        String creation = "new Transport(threadName, threadCount, interceptor, minInterval.toNanos())";
+        String creation = "new Transport(threadName, threadCount, interceptor, true)";
         SourceMutation.compileClasses(
                 List.of(new SourceMutation(
                         "net",
