@@ -167,7 +167,7 @@ class SealedAnswersTest {
         });
         // The old ids match no lookup, so the relay must be made to answer regardless.
         mutateLookups(
-                "current.findEntry(idHigh, idLow);",
+                "current.findEntryFrom(entryIndexes[index], idHigh, idLow);",
                 "current.findEntry(idHigh, idLow); if (entryIndexes[index] < 0) { entryIndexes[index] = current.estimateEntry(idHigh); }");
         startProcesses();
         ApiClient hub = new ApiClient(lab.getProfile(hubAsn));
@@ -182,7 +182,7 @@ class SealedAnswersTest {
     void withheldAnswersCauseLiveQuestions(String resultCode) throws IOException {
         killRelays();
         mutateLookups(
-                "findEntries(lookups, count);",
+                "findEntries(count);",
                 "java.util.Arrays.fill(entryIndexes, LookupFrames." + resultCode + ");");
         startProcesses();
 

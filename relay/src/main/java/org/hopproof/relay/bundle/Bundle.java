@@ -87,13 +87,17 @@ public final class Bundle {
         return entryCount * ID_LENGTH + entryIndex * sealedLength;
     }
 
-    /** Loads the start of the entry's sealed answer into the processor's cache. The caller must use the result, which has no meaning. */
-    public int prefetchAnswer(int entryIndex) {
-        return view.get(getAnswerOffset(entryIndex));
+    public void prefetchId(int entryIndex, MemoryPrefetcher prefetcher) {
+        prefetcher.addLoad(view, entryIndex * ID_LENGTH);
     }
 
-    /** Returns how many bytes of a sealed answer a lookup for {@code requestedLength} gets. */
-    public int getPrefixLength(int requestedLength) {
+    /** Covers only the first cache line, after which the processor's own prefetcher is faster. */
+    public void prefetchAnswer(int entryIndex, MemoryPrefetcher prefetcher) {
+        prefetcher.addLoad(view, getAnswerOffset(entryIndex));
+    }
+
+    /** Returns how many of the {@code sealedLength} bytes of an answer a lookup for {@code requestedLength} gets. */
+    public static int limitPrefixLength(int requestedLength, int sealedLength) {
         return Math.max(BundleHeader.MIN_SEALED_LENGTH, Math.min(requestedLength, sealedLength));
     }
 
@@ -114,6 +118,13 @@ public final class Bundle {
         return (int) (((idHigh >>> Integer.SIZE) * entryCount) >>> Integer.SIZE);
     }
 
+    /** Corrects the estimate {@code entryIndex} by the id that is there. Among n hashes, the error falls from n^(1/2) to n^(1/4). */
+    public int refineEstimate(int entryIndex, long idHigh) {
+        long distance = (idHigh >>> Integer.SIZE) - (getIdHigh(entryIndex) >>> Integer.SIZE);
+        int step = (int) ((distance * entryCount + (1L << (Integer.SIZE - 1))) >> Integer.SIZE);
+        return Math.max(0, Math.min(entryCount - 1, entryIndex + step));
+    }
+
     /** Only for an expiring bundle. */
     public boolean isExpired(InstantSource clock) {
         return entryCount == 0 || clock.millis() >= view.getLong(getAnswerOffset(0));
@@ -130,9 +141,14 @@ public final class Bundle {
      * for hashes and logarithmic time for any ids that a member may choose.
      */
     public int findEntry(long idHigh, long idLow) {
+        return findEntryFrom(estimateEntry(idHigh), idHigh, idLow);
+    }
+
+    /** As {@link #findEntry}, from the estimate {@code startIndex}. */
+    public int findEntryFrom(int startIndex, long idHigh, long idLow) {
         int low = 0;
         int high = entryCount - 1;
-        int index = estimateEntry(idHigh);
+        int index = startIndex;
         for (int step = 1; low <= high; step = Math.min(2 * step, entryCount)) {
             int order = Long.compareUnsigned(getIdHigh(index), idHigh);
             if (order == 0) {

@@ -1,5 +1,8 @@
 package org.hopproof.relay.store;
 
+import static org.hopproof.core.crypto.Sha256.INT;
+import static org.hopproof.core.crypto.Sha256.LONG;
+
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import java.nio.ByteBuffer;
@@ -8,6 +11,7 @@ import java.util.Arrays;
 import org.hopproof.relay.bundle.Bundle;
 import org.hopproof.relay.bundle.BundleHeader;
 import org.hopproof.relay.bundle.LookupFrames;
+import org.hopproof.relay.bundle.MemoryPrefetcher;
 import org.hopproof.relay.link.Frames;
 import org.jspecify.annotations.Nullable;
 
@@ -16,20 +20,15 @@ import org.jspecify.annotations.Nullable;
  * stages whose loads do not depend on each other. Not thread-safe: each event loop has its own.
  */
 public final class LookupHandler {
-    /** The results that fit one TLS record at the mean length of a proof. */
-    private static final int BATCH_COUNT = 40;
-
-    private static final int MAX_RESULT_LENGTH = LookupFrames.RESULT_HEADER_LENGTH + BundleHeader.MAX_SEALED_LENGTH;
+    /** More than fit one TLS record, unless they ask for very short prefixes. */
+    private static final int BATCH_COUNT = 64;
 
     private final BundleStore store;
     private final BundleCounters counters;
-    private final ByteBuffer batch = ByteBuffer.allocate(BATCH_COUNT * LookupFrames.LOOKUP_LENGTH);
+    private final byte[] batch = new byte[BATCH_COUNT * LookupFrames.LOOKUP_LENGTH];
     private final @Nullable Bundle[] bundles = new Bundle[BATCH_COUNT];
     private final int[] entryIndexes = new int[BATCH_COUNT];
-
-    /** Keeps the compiler from removing the loads that only fill the cache. */
-    @SuppressWarnings("UnusedVariable")
-    private long loadedSum;
+    private final MemoryPrefetcher prefetcher = new MemoryPrefetcher(BATCH_COUNT);
 
     LookupHandler(BundleStore store, BundleCounters counters) {
         this.store = store;
@@ -38,9 +37,14 @@ public final class LookupHandler {
 
     /** Reads up to {@code maxCount} lookups, and returns a frame with their results. The caller releases it. */
     public ByteBuf createResults(ByteBuf lookups, int maxCount, ByteBufAllocator allocator) {
-        int count = Math.min(Math.min(BATCH_COUNT, maxCount), lookups.readableBytes() / LookupFrames.LOOKUP_LENGTH);
-        findEntries(lookups, count);
-        int capacity = Math.min(Frames.TLS_RECORD_LENGTH, Frames.HEADER_LENGTH + count * MAX_RESULT_LENGTH);
+        int readCount = Math.min(Math.min(BATCH_COUNT, maxCount), lookups.readableBytes() / LookupFrames.LOOKUP_LENGTH);
+        lookups.getBytes(lookups.readerIndex(), batch, 0, readCount * LookupFrames.LOOKUP_LENGTH);
+        int count = 0;
+        int capacity = Frames.HEADER_LENGTH;
+        while (count < readCount && capacity + getMaxResultLength(count) <= Frames.TLS_RECORD_LENGTH) {
+            capacity += getMaxResultLength(count++);
+        }
+        findEntries(count);
         ByteBuf frame = allocator.directBuffer(capacity, capacity);
         Frames.beginFrame(frame, Frames.LOOKUP_RESULTS, 0);
         ByteBuffer results = frame.nioBuffer(frame.writerIndex(), frame.writableBytes());
@@ -48,31 +52,36 @@ public final class LookupHandler {
         return Frames.endFrame(frame.writerIndex(frame.writerIndex() + results.position()), 0);
     }
 
-    /** Each loop is short and misses the cache once in an iteration, so that the processor overlaps many iterations. */
-    private void findEntries(ByteBuf lookups, int count) {
-        lookups.getBytes(lookups.readerIndex(), batch.array(), 0, count * LookupFrames.LOOKUP_LENGTH);
+    private int getInt(int index, int field) {
+        return (int) INT.get(batch, index * LookupFrames.LOOKUP_LENGTH + field);
+    }
+
+    private long getLong(int index, int field) {
+        return (long) LONG.get(batch, index * LookupFrames.LOOKUP_LENGTH + field);
+    }
+
+    private int getRequestedLength(int index) {
+        return (short) getInt(index, LookupFrames.PREFIX_LENGTH - Short.BYTES);
+    }
+
+    private int getMaxResultLength(int index) {
+        return LookupFrames.RESULT_HEADER_LENGTH
+                + Bundle.limitPrefixLength(getRequestedLength(index), BundleHeader.MAX_SEALED_LENGTH);
+    }
+
+    private void findEntries(int count) {
         findCurrentBundles(count);
-        long sum = 0;
-        for (int index = 0; index < count; index++) {
-            Bundle bundle = bundles[index];
-            entryIndexes[index] = bundle == null || bundle.getEntryCount() == 0
-                    ? -1
-                    : bundle.estimateEntry(batch.getLong(index * LookupFrames.LOOKUP_LENGTH + LookupFrames.ID_HIGH));
-        }
-        for (int index = 0; index < count; index++) {
-            Bundle bundle = bundles[index];
-            sum += bundle == null || entryIndexes[index] < 0 ? 0 : bundle.getIdHigh(entryIndexes[index]);
-        }
+        estimateEntries(count);
+        prefetcher.loadAll();
+        refineEstimates(count);
+        prefetcher.loadAll();
         for (int index = 0; index < count; index++) {
             findEntry(index);
         }
-        for (int index = 0; index < count; index++) {
-            Bundle bundle = bundles[index];
-            sum += bundle == null ? 0 : bundle.prefetchAnswer(entryIndexes[index]);
-        }
-        loadedSum = sum;
+        prefetcher.loadAll();
     }
 
+    /** Leaves null for a prover whose current bundle is absent, empty or of another epoch. */
     private void findCurrentBundles(int count) {
         BundleStore.Snapshot snapshot = store.getSnapshot();
         if (snapshot == null) {
@@ -80,30 +89,61 @@ public final class LookupHandler {
             return;
         }
         for (int index = 0; index < count; index++) {
-            int prover = batch.getInt(index * LookupFrames.LOOKUP_LENGTH + LookupFrames.PROVER);
-            entryIndexes[index] = snapshot.directory().findIndex(prover);
+            entryIndexes[index] = snapshot.directory().findIndex(getInt(index, LookupFrames.PROVER));
         }
         for (int index = 0; index < count; index++) {
             bundles[index] =
                     entryIndexes[index] < 0 ? null : snapshot.currentBundles().get(entryIndexes[index]);
         }
+        for (int index = 0; index < count; index++) {
+            Bundle bundle = bundles[index];
+            if (bundle != null
+                    && (bundle.getEpoch() != getInt(index, LookupFrames.EPOCH) || bundle.getEntryCount() == 0)) {
+                bundles[index] = null;
+            }
+        }
+    }
+
+    private void estimateEntries(int count) {
+        for (int index = 0; index < count; index++) {
+            Bundle bundle = bundles[index];
+            if (bundle != null) {
+                entryIndexes[index] = bundle.estimateEntry(getLong(index, LookupFrames.ID_HIGH));
+                bundle.prefetchId(entryIndexes[index], prefetcher);
+            }
+        }
+    }
+
+    private void refineEstimates(int count) {
+        for (int index = 0; index < count; index++) {
+            Bundle bundle = bundles[index];
+            if (bundle != null) {
+                entryIndexes[index] = bundle.refineEstimate(entryIndexes[index], getLong(index, LookupFrames.ID_HIGH));
+                bundle.prefetchId(entryIndexes[index], prefetcher);
+            }
+        }
     }
 
     /** Leaves the bundle with the entry, or null and the kind of miss, at {@code index} of the two arrays. */
     private void findEntry(int index) {
-        int offset = index * LookupFrames.LOOKUP_LENGTH;
-        int epoch = batch.getInt(offset + LookupFrames.EPOCH);
-        long idHigh = batch.getLong(offset + LookupFrames.ID_HIGH);
-        long idLow = batch.getLong(offset + LookupFrames.ID_LOW);
+        long idHigh = getLong(index, LookupFrames.ID_HIGH);
+        long idLow = getLong(index, LookupFrames.ID_LOW);
         Bundle current = bundles[index];
-        if (current != null && current.getEpoch() == epoch) {
-            entryIndexes[index] = current.findEntry(idHigh, idLow);
-            if (entryIndexes[index] < 0) {
-                findExpiringEntry(index, LookupFrames.MISS);
-            }
+        if (current == null) {
+            findOtherEntry(index, idHigh, idLow);
             return;
         }
-        int prover = batch.getInt(offset + LookupFrames.PROVER);
+        entryIndexes[index] = current.findEntryFrom(entryIndexes[index], idHigh, idLow);
+        if (entryIndexes[index] < 0) {
+            findExpiringEntry(index, LookupFrames.MISS);
+        } else {
+            current.prefetchAnswer(entryIndexes[index], prefetcher);
+        }
+    }
+
+    private void findOtherEntry(int index, long idHigh, long idLow) {
+        int epoch = getInt(index, LookupFrames.EPOCH);
+        int prover = getInt(index, LookupFrames.PROVER);
         boolean hasEpoch = false;
         for (Bundle bundle : store.findBundles(prover)) {
             hasEpoch |= bundle.getEpoch() == epoch;
@@ -119,13 +159,10 @@ public final class LookupHandler {
 
     /** Completes {@link #findEntry} for an id that is in no main bundle. */
     private void findExpiringEntry(int index, int missKind) {
-        int offset = index * LookupFrames.LOOKUP_LENGTH;
-        for (Bundle bundle : store.expiringBundles.findBundles(batch.getInt(offset + LookupFrames.PROVER))) {
+        for (Bundle bundle : store.expiringBundles.findBundles(getInt(index, LookupFrames.PROVER))) {
             entryIndexes[index] = bundle.findExpiringEntry(
-                    batch.getLong(offset + LookupFrames.ID_HIGH),
-                    batch.getLong(offset + LookupFrames.ID_LOW),
-                    InstantSource.system());
-            if (entryIndexes[index] >= 0 && bundle.getEpoch() == batch.getInt(offset + LookupFrames.EPOCH)) {
+                    getLong(index, LookupFrames.ID_HIGH), getLong(index, LookupFrames.ID_LOW), InstantSource.system());
+            if (entryIndexes[index] >= 0 && bundle.getEpoch() == getInt(index, LookupFrames.EPOCH)) {
                 bundles[index] = bundle;
                 return;
             }
@@ -134,34 +171,25 @@ public final class LookupHandler {
         entryIndexes[index] = missKind;
     }
 
-    /** A lookup whose result does not fit stays in {@code lookups}. */
     private void writeBatch(ByteBuf lookups, int count, ByteBuffer results) {
         int hitCount = 0;
-        int index = 0;
-        for (; index < count; index++) {
+        for (int index = 0; index < count; index++) {
             Bundle bundle = bundles[index];
-            int length = bundle == null
-                    ? 0
-                    : bundle.getPrefixLength(
-                            batch.getShort(index * LookupFrames.LOOKUP_LENGTH + LookupFrames.PREFIX_LENGTH));
-            if (LookupFrames.RESULT_HEADER_LENGTH + length > results.remaining()) {
-                break;
-            }
-            results.putInt(batch.getInt(index * LookupFrames.LOOKUP_LENGTH));
+            results.putInt(getInt(index, 0));
             if (bundle != null) {
+                int length = Bundle.limitPrefixLength(getRequestedLength(index), bundle.getSealedLength());
                 bundle.writeSealedAnswer(entryIndexes[index], length, results.putShort((short) length));
                 hitCount++;
             } else {
                 results.putShort((short) entryIndexes[index]);
                 if (entryIndexes[index] == LookupFrames.AWAITED) {
                     counters.awaitedLookups.increment();
-                } else if (batch.getInt(index * LookupFrames.LOOKUP_LENGTH + LookupFrames.PROVER)
-                        != LookupFrames.PROBE_PROVER) {
+                } else if (getInt(index, LookupFrames.PROVER) != LookupFrames.PROBE_PROVER) {
                     counters.misses.increment();
                 }
             }
         }
-        lookups.skipBytes(index * LookupFrames.LOOKUP_LENGTH);
+        lookups.skipBytes(count * LookupFrames.LOOKUP_LENGTH);
         counters.hits.addAndGet(hitCount);
     }
 }
