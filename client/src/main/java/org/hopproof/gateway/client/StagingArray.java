@@ -31,6 +31,19 @@ final class StagingArray {
         return array;
     }
 
+    /** Reads {@code count} big-endian values from {@code offset} on, two at a time. */
+    static void getInts(byte[] array, int offset, int[] values, int count) {
+        int index = 0;
+        for (; index + 1 < count; index += 2) {
+            long pair = (long) Sha256.LONG.get(array, offset + Integer.BYTES * index);
+            values[index] = (int) (pair >>> Integer.SIZE);
+            values[index + 1] = (int) pair;
+        }
+        if (index < count) {
+            values[index] = (int) Sha256.INT.get(array, offset + Integer.BYTES * index);
+        }
+    }
+
     /** Writes the first {@code count} of {@code values}, big-endian, and returns the offset after them. */
     static int putInts(byte[] array, int offset, int[] values, int count) {
         for (int index = 0; index < count; index++) {

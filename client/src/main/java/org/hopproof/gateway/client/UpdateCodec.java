@@ -117,10 +117,7 @@ public final class UpdateCodec {
         for (int count = 0; count < pathLength; count++, position += 4) {
             update.addAsn((int) INT.get(bytes, position));
         }
-        int[] communities = update.resizeCommunities(communityCount);
-        for (int word = 0; word < 3 * communityCount; word++) {
-            communities[word] = (int) INT.get(bytes, position + 4 * word);
-        }
+        StagingArray.getInts(bytes, position, update.resizeCommunities(communityCount), 3 * communityCount);
         return checkSize(update);
     }
 }

@@ -1,5 +1,7 @@
 package org.hopproof.daemon.stream;
 
+import java.util.List;
+import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.hopproof.daemon.stream.PendingAnnounces.NO_REQUEST;
 
@@ -33,5 +35,27 @@ class PendingAnnouncesTest {
 
         expected.forEach((routeId, requestId) ->
                 assertThat(pending.removeRequest(routeId)).isEqualTo(requestId));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, 5", "1, 3000", "100, 300", "1000000000000, 300"})
+    void findsAscendingIdsWhoseResultsComeInAnyOrder(long maxStep, int pendingCount) {
+        SplittableRandom random = new SplittableRandom(pendingCount);
+        PendingAnnounces pending = new PendingAnnounces();
+        List<long[]> expected = new ArrayList<>();
+        long routeId = Long.MIN_VALUE;
+        for (long requestId = 0; requestId < 40_000; requestId++) {
+            routeId += 1 + random.nextLong(maxStep) + (requestId == 20_000 ? Long.MAX_VALUE : 0);
+            assertThat(pending.addRequest(routeId, requestId)).isEqualTo(NO_REQUEST);
+            expected.add(new long[] {routeId, requestId});
+            if (expected.size() > pendingCount) {
+                // The oldest stays pending, so the list cannot simply advance.
+                long[] entry = expected.remove(1 + random.nextInt(pendingCount));
+                assertThat(pending.removeRequest(entry[0])).isEqualTo(entry[1]);
+                assertThat(pending.removeRequest(entry[0])).isEqualTo(NO_REQUEST);
+            }
+        }
+
+        expected.forEach(entry -> assertThat(pending.removeRequest(entry[0])).isEqualTo(entry[1]));
     }
 }
