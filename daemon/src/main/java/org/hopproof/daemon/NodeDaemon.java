@@ -104,9 +104,7 @@ public final class NodeDaemon implements Closeable {
         Transport streamTransport = host.getTransport();
         if (threadCount >= 2 * VERIFIER_LOOPS_PER_STREAM_LOOP) {
             streamTransport = Transport.createPaced(
-                    "stream",
-                    threadCount / VERIFIER_LOOPS_PER_STREAM_LOOP,
-                    environment.interceptor());
+                    "stream", threadCount / VERIFIER_LOOPS_PER_STREAM_LOOP, environment.interceptor());
             resources.push(streamTransport);
         }
         streamServer = StreamServer.start(streamTransport, config.streamListen, identity, new HostAuthenticator(host));

@@ -116,11 +116,21 @@ public class Transport implements AutoCloseable {
     /** Binds {@code address} so that accepted connections run on {@code eventLoops}, which may be a single one. */
     public static Channel listen(EventLoopGroup eventLoops, Address address, Consumer<Channel> initializer)
             throws IOException {
+        return listen(eventLoops, address, server -> {}, initializer);
+    }
+
+    /** The same, where {@code serverInitializer} gets the server channel before it is bound. If it throws, the bind fails. */
+    public static Channel listen(
+            EventLoopGroup eventLoops,
+            Address address,
+            Consumer<Channel> serverInitializer,
+            Consumer<Channel> initializer)
+            throws IOException {
         ChannelFuture future = new ServerBootstrap()
                 .group(eventLoops.next(), eventLoops)
                 .channel(Epoll.isAvailable() ? EpollServerSocketChannel.class : NioServerSocketChannel.class)
                 .option(ChannelOption.SO_REUSEADDR, true)
-                .handler(wrapInitializer(SocketTuning::replaceBbr))
+                .handler(wrapInitializer(serverInitializer.andThen(SocketTuning::replaceBbr)))
                 .childOption(ChannelOption.SO_KEEPALIVE, true)
                 .childHandler(wrapInitializer(initializer))
                 .bind(address.resolve())

@@ -41,8 +41,7 @@ public final class RelayDaemon implements AutoCloseable {
         mirror = LogMirror.start(client, environment.clock());
         closers.push(mirror::close);
         RelayWarmUp.run(Duration.ofSeconds(config.warmUpSeconds), environment);
-        transport = Transport.createPaced(
-                "relay", config.resolveThreadCount(), environment.interceptor());
+        transport = Transport.createPaced("relay", config.resolveThreadCount(), environment.interceptor());
         closers.push(transport::close);
         Transport bundleThread = new Transport("bundles", 1, environment.interceptor());
         closers.push(bundleThread::close);

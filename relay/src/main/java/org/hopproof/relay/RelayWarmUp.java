@@ -42,8 +42,7 @@ final class RelayWarmUp {
             return 0;
         }
         long endNanos = System.nanoTime() + duration.toNanos();
-        try (Transport transport =
-                        Transport.createPaced("warm-up", 2, environment.interceptor());
+        try (Transport transport = Transport.createPaced("warm-up", 2, environment.interceptor());
                 RelayNetwork network = new RelayNetwork()) {
             QueueBudget budget = QueueBudget.createDefault();
             for (int index = 1; index < RELAY_COUNT; index++) {

@@ -1,6 +1,5 @@
 package org.hopproof.relay;
 
-import org.hopproof.relay.link.FrameSplitter;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.hopproof.net.Polling.waitUntil;
 
@@ -15,6 +14,7 @@ import org.hopproof.log.directory.HostRoute;
 import org.hopproof.net.Address;
 import org.hopproof.net.Identity;
 import org.hopproof.net.Transport;
+import org.hopproof.relay.link.FrameSplitter;
 import org.hopproof.relay.link.Frames;
 import org.hopproof.relay.link.Link;
 import org.hopproof.relay.link.QueueBudget;

@@ -1,6 +1,5 @@
 package org.hopproof.transport;
 
-import org.hopproof.relay.link.FrameSplitter;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
@@ -29,6 +28,7 @@ import org.hopproof.net.Identity;
 import org.hopproof.net.Polling;
 import org.hopproof.net.Transport;
 import org.hopproof.relay.RelayNetwork;
+import org.hopproof.relay.link.FrameSplitter;
 import org.hopproof.relay.link.Frames;
 import org.hopproof.relay.link.QueueBudget;
 import org.hopproof.transport.TransportStatus.RelayStatus;
@@ -141,9 +141,7 @@ final class TransportFixture implements AutoCloseable {
             pipeline.channel()
                     .eventLoop()
                     .execute(() -> pipeline.addAfter(
-                            pipeline.context(FrameSplitter.class).name(),
-                            "filter",
-                            new ChannelDuplexHandler() {
+                            pipeline.context(FrameSplitter.class).name(), "filter", new ChannelDuplexHandler() {
                                 @Override
                                 public void channelRead(ChannelHandlerContext context, Object message) {
                                     contexts.put(relayIndex, context);

@@ -1,11 +1,11 @@
 package org.hopproof.daemon.stream;
 
-import java.util.List;
-import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.hopproof.daemon.stream.PendingAnnounces.NO_REQUEST;
 
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SplittableRandom;

@@ -181,9 +181,7 @@ class SealedAnswersTest {
     @ValueSource(strings = {"MISS", "AWAITED"})
     void withheldAnswersCauseLiveQuestions(String resultCode) throws IOException {
         killRelays();
-        mutateLookups(
-                "findEntries(count);",
-                "java.util.Arrays.fill(entryIndexes, LookupFrames." + resultCode + ");");
+        mutateLookups("findEntries(count);", "java.util.Arrays.fill(entryIndexes, LookupFrames." + resultCode + ");");
         startProcesses();
 
         assertThat(decideTableLive().getIncrease(Counter.LOOKUP_HITS)).isZero();
