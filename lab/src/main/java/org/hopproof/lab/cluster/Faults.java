@@ -14,19 +14,20 @@ import java.util.stream.Stream;
 record Faults(long generation, List<Rule> rules, Map<String, Long> clockOffsets) {
     static final Faults NONE = new Faults(0, List.of(), Map.of());
 
-    /** Stands for every log replica in a rule. */
+    /** Stands for every log replica in a rule. That rule applies to the relays too, which carry a host's reads. */
     static final String ANY_REPLICA = "log-*";
 
     /** Blocks or delays the bytes that one process sends to another. Either name may be {@link Lab#ANY_PROCESS}. */
     record Rule(String from, String to, boolean blocked, int delayMillis) {
         boolean matches(String sender, String receiver) {
-            return !sender.equals(receiver) && matchesName(from, sender) && matchesName(to, receiver);
+            return !sender.equals(receiver) && matchesName(from, to, sender) && matchesName(to, from, receiver);
         }
 
-        private static boolean matchesName(String pattern, String name) {
+        private static boolean matchesName(String pattern, String otherPattern, String name) {
             return pattern.equals(Lab.ANY_PROCESS)
                     || pattern.equals(name)
-                    || (pattern.equals(ANY_REPLICA) && ProcessKind.ofName(name) == ProcessKind.LOG);
+                    || (pattern.equals(ANY_REPLICA) && ProcessKind.ofName(name) == ProcessKind.LOG)
+                    || (otherPattern.equals(ANY_REPLICA) && ProcessKind.ofName(name) == ProcessKind.RELAY);
         }
     }
 

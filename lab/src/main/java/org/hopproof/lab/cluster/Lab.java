@@ -340,7 +340,10 @@ public final class Lab implements Cluster, AutoCloseable {
         group.changeFaults(faults -> faults.withRules(rules));
     }
 
-    /** Cuts the process off from every log replica, until {@link #heal} is called with its own name. */
+    /**
+     * Cuts the process and all relays off from every log replica, until {@link #heal} is called with its own name. The
+     * other hosts then read the log directly.
+     */
     public void isolateFromLog(String name) throws IOException {
         String checkedName = group.getControl(name).getName();
         group.changeFaults(faults -> faults.withRules(Faults.createPartitionRules(checkedName, Faults.ANY_REPLICA)));

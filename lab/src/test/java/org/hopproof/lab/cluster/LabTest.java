@@ -138,7 +138,9 @@ class LabTest {
     void isolatedProverGivesUnknownOnAColdCacheUntilItIsHealed() throws IOException {
         String host = lab.getHostName(LEFT_TRANSIT);
         lab.isolate(host);
-        assertThat(new ApiClient(lab.getProfile(LEFT_TRANSIT)).getPolicy().asn())
+        assertThat(new ApiClient(lab.getProfile(LEFT_TRANSIT))
+                        .getNetworkStatus()
+                        .asn())
                 .as("operators still reach an isolated host")
                 .isEqualTo(LEFT_TRANSIT);
         assertUnknownUntilUndone(host, State.ISOLATED, () -> lab.heal(host));
@@ -163,7 +165,7 @@ class LabTest {
     }
 
     @Test
-    void hostWithAnEmptiedDiskProvesNothingUntilItsOperatorsCommitAgain() throws IOException {
+    void hostWithAnEmptiedDiskAnswersAgainWithoutAnOperator() throws IOException {
         String host = lab.getHostName(LEFT_TRANSIT);
         List<Policy> policies = new ArrayList<>();
         for (int asn : lab.getHost(LEFT_TRANSIT).asns()) {
@@ -173,13 +175,10 @@ class LabTest {
         FileTrees.delete(lab.getDataDirectory(host));
         assertThat(lab.restart(host)).isTrue();
 
-        assertUnknownUntilUndone(host, State.RUNNING, () -> {
-            for (Policy policy : policies) {
-                ApiClient operator = new ApiClient(lab.getProfile(policy.asn()));
-                operator.changePolicy(PolicyChange.replaceAll(policy));
-                operator.post("budget/reset", null, Object.class);
-            }
-        });
+        for (Policy policy : policies) {
+            assertThat(new ApiClient(lab.getProfile(policy.asn())).getPolicy()).isEqualTo(policy);
+        }
+        awaitResult(coldVerifiers.next(), VALID_PATH, result -> result.verdict == Verdict.VALID);
     }
 
     @Test

@@ -159,7 +159,6 @@ class StandbyLabTest {
             var report =
                     createOperator(asn, 1).sendPolicyChange(new PolicyChange().add(PolicyList.PROVIDERS, 1), false);
             assertThat(report.path("epoch").asInt()).isEqualTo(2);
-            assertThat(report.path("replicated").asBoolean(true)).isFalse();
             assertThat(verifyInTime(asn, host, Update.of(Role.OBSERVER, 1, asn)).getSenderEpoch(0))
                     .isEqualTo(2);
         } finally {

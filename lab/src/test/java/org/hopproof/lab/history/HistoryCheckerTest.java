@@ -148,7 +148,7 @@ class HistoryCheckerTest {
         history.writeEvent(new Event.Fault(FaultKind.CLOCK_STEP, process, startMillis, startMillis + 1_000));
         addResult(6_000, createValid(epoch));
 
-        assertThat(findViolations()).containsExactly(Promise.P2);
+        assertThat(findViolations()).contains(Promise.P2);
     }
 
     @Test

@@ -25,18 +25,17 @@ enum PlantedFault {
             "core/verdict/VerdictRules",
             "type == HopType.DOWN || type == HopType.PEER",
             "type != HopType.UNPROVEN"),
-    EARLY_ACKNOWLEDGEMENT(
-            "prover",
-            "prover/NetworkState",
-            "requests.activate(change.request(), change.epoch(), change.tree(), newSecrets, newEdits, round);",
-            "change.request().result().complete(change.tree() == null ? prover.getStatus().epoch() : change.tree().getEpoch());"),
+    EARLY_ACKNOWLEDGEMENT("prover", "prover/Prover", "return group.submitChange(asn, change)", """
+            Change.Receipt early = new Change.Receipt(0, getStatus().epoch() + 1);
+            return group.submitChange(asn, change).completeOnTimeout(early, 0, java.util.concurrent.TimeUnit.SECONDS)
+            """),
     SKIPPED_USABILITY_CHECK("log", "log/client/LogView", "getAgeMillis(clock) < USABLE_MILLIS", "isSynced()"),
-    MIXED_EPOCHS("verifier", "verifier/cache/LinkEnd", "directory.getEpoch(index) ^ getEpoch(word)", "0"),
-    BUDGET_RESET_ON_RESTART(
-            "prover",
-            "prover/budget/BudgetGroup",
-            "accounts.computeIfAbsent(spec.asn(), Account::new)",
-            "new Account(spec.asn())"),
+    MIXED_EPOCHS("verifier", "verifier/cache/LinkEnd", "directory.hasEpoch(getIndex(word), getEpoch(word))", "true"),
+    BUDGET_RESET_ON_RESTART("prover", "prover/ProverGroup", "ready.complete(null);", """
+            if (ready.complete(null)) {
+                provers.forEach(prover -> prover.submitChange(org.hopproof.prover.state.Ledgers.resetBudget()));
+            }
+            """),
     NO_RELAY_FAILOVER(
             "transport",
             "transport/RelayLinks",

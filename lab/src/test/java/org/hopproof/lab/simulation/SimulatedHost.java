@@ -18,6 +18,7 @@ import org.hopproof.prover.HostFiles;
 import org.hopproof.prover.ProverGroup;
 import org.hopproof.prover.budget.Budget;
 import org.hopproof.prover.budget.BudgetSettings;
+import org.hopproof.prover.state.PolicyChanges;
 import org.hopproof.prover.store.Provisioning;
 import org.hopproof.relay.link.QueueBudget;
 import org.hopproof.transport.BundlePublisher;
@@ -90,9 +91,12 @@ final class SimulatedHost extends SimulatedMachine {
         super.syncLog();
     }
 
-    /** Returns the acknowledged epoch. */
+    /** Returns the acknowledged epoch. The change is forced, since no relay can store a bundle while virtual time stops. */
     int setPolicy(Policy policy) {
-        int epoch = provers.findProver(policy.asn()).setPolicy(policy).join();
+        int epoch = provers.findProver(policy.asn())
+                .submitChange(PolicyChanges.setPolicy(policy, null).withForce())
+                .join()
+                .epoch();
         syncLog();
         return epoch;
     }
