@@ -23,7 +23,11 @@ import org.slf4j.helpers.NOPLogger;
 
 /** Sends a table to the warm-up's federation over BGP, in both modes, and over BMP, each only if the node is configured for it. */
 final class RouterWarmUp implements AutoCloseable {
-    private static final int ROUTE_COUNT = WarmUp.IS_SMALL_MACHINE ? 6_000 : 30_000;
+    private static final int ROUTE_COUNT = WarmUp.IS_SMALL_MACHINE ? 24_000 : 30_000;
+
+    /** So many sets of attributes bring the code that decodes a new one to the compiler's thresholds within a few rounds. */
+    private static final int SET_COUNT = 8192;
+
     private static final int PATH_COUNT = 512;
     private static final int ASN = WarmUpTopology.MEMBER_COUNT;
     private static final List<String> ROUTERS = List.of("127.0.0.1");
@@ -111,7 +115,8 @@ final class RouterWarmUp implements AutoCloseable {
         }
         return new TableEncoder(ASN, ROUTE_COUNT, (index, route) -> {
             // One route in eight shares its UPDATE with the one before it.
-            Update path = paths.get((index - index / 8) % PATH_COUNT);
+            int setNumber = (index - index / 8) % SET_COUNT;
+            Update path = paths.get(setNumber % PATH_COUNT);
             route.clear();
             route.role = path.role;
             for (int position = 0; position < path.pathLength; position++) {
@@ -121,6 +126,7 @@ final class RouterWarmUp implements AutoCloseable {
                 route.addCommunity(
                         path.communities[offset], path.communities[offset + 1], path.communities[offset + 2]);
             }
+            route.addCommunity(WarmUpTopology.MEMBER_COUNT + 1, 0, setNumber);
             route.ipVersion = path.ipVersion == 6 ? 6 : 4;
             route.prefixLength = path.ipVersion == 6 ? 48 : 24;
             route.prefixHigh = (long) index << 40;

@@ -53,6 +53,10 @@ public final class ByteReader {
         }
     }
 
+    byte[] getBuffer() {
+        return buffer;
+    }
+
     int getPosition() {
         return position;
     }

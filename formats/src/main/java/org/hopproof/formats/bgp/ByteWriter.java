@@ -3,7 +3,6 @@ package org.hopproof.formats.bgp;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.util.Arrays;
-import org.hopproof.core.crypto.SecretHash;
 import org.hopproof.core.crypto.Sha256;
 
 /**
@@ -71,14 +70,9 @@ public final class ByteWriter {
         bytes[offset + 1] = (byte) value;
     }
 
-    /** Returns whether the bytes from {@code start} to {@code end}, exclusive, equal {@code other}. */
-    public boolean hasBytes(int start, int end, byte[] other) {
-        return Arrays.equals(bytes, start, end, other, 0, other.length);
-    }
-
-    /** Continues the {@link SecretHash} chain {@code hash} with the bytes from {@code start} to {@code end}, exclusive. */
-    public long addToHash(long hash, int start, int end) {
-        return SecretHash.addBytes(hash, bytes, start, end);
+    /** Returns the array that starts with the written bytes. A later write may replace it. */
+    public byte[] getArray() {
+        return bytes;
     }
 
     public boolean hasContent(ByteWriter other) {
@@ -87,10 +81,6 @@ public final class ByteWriter {
 
     public byte[] copyBytes() {
         return Arrays.copyOf(bytes, length);
-    }
-
-    public byte[] copyBytes(int start, int end) {
-        return Arrays.copyOfRange(bytes, start, end);
     }
 
     public ByteBuf copyToBuffer() {

@@ -33,6 +33,16 @@ public final class MessageHeader {
         return type;
     }
 
+    /** Advances over a header, and returns whether it is that of an UPDATE which fills the rest of {@code input}. */
+    public static boolean skipUpdateHeader(ByteReader input) {
+        int length = input.getRemaining();
+        return length >= LENGTH
+                && input.readLong() == -1
+                && input.readLong() == -1
+                && input.readUnsignedShort() == length
+                && input.readUnsignedByte() == UPDATE;
+    }
+
     /** Writes a header and returns the start index to pass to {@link #finishMessage} after the body is written. */
     public static int startMessage(ByteWriter output, int type) {
         int startIndex = output.getLength();

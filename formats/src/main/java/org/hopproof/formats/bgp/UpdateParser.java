@@ -11,47 +11,9 @@ import org.jspecify.annotations.Nullable;
  * <p>Not thread-safe.
  */
 public final class UpdateParser {
-    /** One of the four prefix lists of an UPDATE. */
-    private final class PrefixList {
-        private final ByteReader input = new ByteReader();
-        private Family family = Family.IPV4;
-        private boolean hasPathIds;
-
-        /** Checks the whole list, so that a malformed message has no partial effect. */
-        void check(@Nullable Family listFamily, UpdateEncoding encoding, @Nullable PathIdDetector detector) {
-            if (listFamily == null) {
-                input.skipRemaining();
-                return;
-            }
-            if (family != listFamily) {
-                family = listFamily;
-            }
-            hasPathIds = family.isIn(encoding.addPathFamilies());
-            if (detector != null && input.hasRemaining()) {
-                hasPathIds = detector.detectPathIds(input, family, hasPathIds);
-            }
-            scratch.copyRange("prefix list", input);
-            while (scratch.hasRemaining()) {
-                scratch.skip(hasPathIds ? 4 : 0);
-                scratch.skip(Prefixes.getByteCount(Prefixes.readPrefixLength(scratch, family)));
-            }
-        }
-
-        boolean readPrefix() {
-            if (!input.hasRemaining()) {
-                return false;
-            }
-            hasPathId = hasPathIds;
-            pathId = hasPathIds ? input.readInt() : 0;
-            Prefixes.readPrefix(input, family, route);
-            return true;
-        }
-    }
-
     private final Update route = new Update();
     private final PathAttributes attributes = new PathAttributes();
     private final RouteDecoder decoder = new RouteDecoder();
-    private final ByteReader scratch = new ByteReader();
     private final ByteReader attributeBytes = new ByteReader();
     private final ByteReader multiprotocolNextHop = new ByteReader();
     private final PrefixList withdrawn = new PrefixList();
@@ -138,13 +100,22 @@ public final class UpdateParser {
 
     /** Sets the prefix of {@link #getRoute} and {@link #getPathId} to the next withdrawn route, if there is one. */
     public boolean nextWithdrawal() {
-        return withdrawn.readPrefix() || multiprotocolWithdrawn.readPrefix();
+        return readPrefix(withdrawn) || readPrefix(multiprotocolWithdrawn);
     }
 
     /** Sets the prefix of {@link #getRoute} and {@link #getPathId} to the next announced route, if there is one. */
     public boolean nextAnnouncement() {
-        isMultiprotocol = !announced.readPrefix();
-        return !isMultiprotocol || multiprotocolAnnounced.readPrefix();
+        isMultiprotocol = !readPrefix(announced);
+        return !isMultiprotocol || readPrefix(multiprotocolAnnounced);
+    }
+
+    private boolean readPrefix(PrefixList list) {
+        if (!list.readPrefix(route)) {
+            return false;
+        }
+        hasPathId = list.hasPathIds();
+        pathId = list.getPathId();
+        return true;
     }
 
     /** Returns why the announced routes must be treated as withdrawn (RFC 7606), or null when they are usable. */

@@ -46,11 +46,6 @@ final class AttributeEncoder {
         clusterId = ~routerId;
     }
 
-    /** Returns an instance for another thread. Thread-safe. */
-    AttributeEncoder copy() {
-        return new AttributeEncoder(asn, routerId);
-    }
-
     /** Returns whether a node returned this route to the router, which is now sending it back. */
     boolean isReturnedRoute(PathAttributes attributes) {
         return containsValue(attributes, AttributeType.CLUSTER_LIST, clusterId);
@@ -177,10 +172,8 @@ final class AttributeEncoder {
     /**
      * Appends the form in which an UPDATE's attributes are stored: that of a returned copy, so that returning one takes
      * no parsing. It has the node in CLUSTER_LIST, no next hop, and ends with a verdict community of code 0.
-     *
-     * @return the offset in {@code target} of the large communities
      */
-    int writeStoredForm(PathAttributes attributes, Update route, ByteWriter target) {
+    void writeStoredForm(PathAttributes attributes, Update route, ByteWriter target) {
         // A router drops a route with its own id as ORIGINATOR_ID (RFC 4456, section 8).
         attributes.copyAttributes(
                 target, REPLACED_CODES | (isReflected(attributes) ? 0 : 1L << AttributeType.ORIGINATOR_ID.code));
@@ -197,7 +190,6 @@ final class AttributeEncoder {
             keptCount += isVerdict(route, offset) ? 0 : 1;
         }
         UpdateWriter.writeAttributeHeader(target, AttributeType.LARGE_COMMUNITY, 12 * (keptCount + 1));
-        int communityOffset = target.getLength();
         if (keptCount == route.communityCount) {
             attributes.getValue(AttributeType.LARGE_COMMUNITY, communities).readRemaining(target);
         } else {
@@ -208,7 +200,6 @@ final class AttributeEncoder {
             }
         }
         target.writeInt(asn).writeInt(RouterCommunities.VERDICT_FUNCTION).writeInt(0);
-        return communityOffset;
     }
 
     /**
@@ -256,7 +247,7 @@ final class AttributeEncoder {
     }
 
     private ReceivedAttributes finishEntry(byte[] nextHop) {
-        ReceivedAttributes.finishEntry(output, value.wrap("next hop", nextHop, nextHop.length), false);
+        ReceivedAttributes.finishEntry(output, value.wrap("next hop", nextHop, nextHop.length));
         return new ReceivedAttributes(output.copyBytes());
     }
 

@@ -1,141 +1,169 @@
 package org.hopproof.router.bgp;
 
-import static org.hopproof.core.HashSlots.ABSENT;
-
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
+import org.hopproof.router.session.PagedIntArray;
+import it.unimi.dsi.fastutil.objects.ObjectArrays;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import it.unimi.dsi.fastutil.bytes.ByteArrays;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Objects;
-import org.hopproof.core.HashSlots;
-import org.hopproof.router.session.RouterConnection;
-import org.jspecify.annotations.Nullable;
+import java.util.List;
+import java.util.function.LongConsumer;
 
 /**
- * The distinct {@link ReceivedAttributes} of one router's routes, by id. A real table has eight routes for each.
- *
- * <p>The connection's event loop changes it. Decoders on other threads call {@link #guessId} and {@link #findEntry} and
- * compare the bytes, so that the loop only has to confirm that the id still has that array.
+ * The bytes of one router's distinct {@link ReceivedAttributes}, outside the heap, where the collector neither copies nor
+ * marks them. An entry is a chain of cells of one size, so whatever lengths other networks choose, freed memory fits any
+ * later entry. Its handle has the first cell above the length. Not thread-safe.
  */
 final class AttributeTable {
-    /** An entry's array header, and its elements in the arrays below. */
-    private static final int BYTES_PER_ENTRY = 64;
+    private static final int CELL_BYTES = 64;
+    private static final int CELLS_PER_PAGE = 256;
+    private static final int NO_CELL = -1;
+    private static final int CACHE_SIZE = 8;
 
-    private static final VarHandle ENTRY = MethodHandles.arrayElementVarHandle(byte[][].class);
+    private final ByteBufAllocator allocator;
+    private final LongConsumer memoryCounter;
+    private final List<ByteBuf> buffers = new ArrayList<>();
 
-    private final RouterConnection connection;
-    private final HashSlots slots = new HashSlots();
-    private final IntArrayList freeIds = new IntArrayList();
-    private volatile byte[][] entries = {};
-    private int[] hashes = {};
+    /** Views of {@link #buffers}, whose calls the compiler can inline. */
+    private ByteBuffer[] pages = {};
 
-    /** Twice the number of routes, plus 1 if they lack the import token. */
-    private int[] usages = {};
+    /** By cell, the next one XOR its successor. So it is 0 within a run of consecutive cells, which is copied at once. */
+    private final PagedIntArray links;
 
-    /** Spares the event loop a cache miss on the entry. */
-    private int[] attributeLengths = {};
+    /** The latest results of {@link #getAttributes}, since the routes of one prefix are each read several times. */
+    private final ReceivedAttributes[] cachedAttributes = new ReceivedAttributes[CACHE_SIZE];
 
-    private int idLimit;
-    private int missingTokenCount;
+    private final long[] cachedHandles = new long[CACHE_SIZE];
+    private int nextCachePosition;
+    private byte[] scratch = ByteArrays.EMPTY_ARRAY;
+    private int cellLimit;
+    private int firstFreeCell = NO_CELL;
 
-    AttributeTable(RouterConnection connection) {
-        this.connection = connection;
+    /** {@code memoryCounter} gets the bytes outside the heap, and {@code heapCounter} the others. */
+    AttributeTable(ByteBufAllocator allocator, LongConsumer memoryCounter, LongConsumer heapCounter) {
+        links = new PagedIntArray(heapCounter);
+        this.allocator = allocator;
+        this.memoryCounter = memoryCounter;
     }
 
-    /** Returns the id that probably has {@code hash}, or {@link HashSlots#ABSENT}. Thread-safe. */
-    int guessId(int hash) {
-        return slots.getIndex(slots.findPosition(hash, hash));
-    }
-
-    /** Returns null unless {@code id} is in use. Thread-safe. */
-    byte @Nullable [] findEntry(int id) {
-        byte[][] table = entries;
-        return id >= 0 && id < table.length ? (byte[]) ENTRY.getAcquire(table, id) : null;
-    }
-
-    byte[] getEntry(int id) {
-        return entries[id];
-    }
-
-    /** As {@link HashSlots#prefetchSlot}. Thread-safe. */
-    int prefetchSlot(int hash) {
-        return slots.prefetchSlot(hash);
-    }
-
-    /** Reads the state of {@code count} guessed ids. The caller must keep the result, or the compiler drops the loads. */
-    int prefetchIds(int[] guessedIds, int count) {
-        byte[][] table = entries;
-        int sum = 0;
-        for (int position = 0; position < count && idLimit > 0; position++) {
-            // ABSENT becomes 0 without a branch, whose mispredictions would keep the misses from overlapping.
-            int id = guessedIds[position] & ~(guessedIds[position] >> 31);
-            sum += usages[id] + attributeLengths[id] + (table[id] == null ? 0 : 1);
+    /** Stores the first {@code length} bytes of {@code entry}, and returns their handle, which is never 0. */
+    long addEntry(byte[] entry, int length) {
+        int firstCell = allocateCell();
+        for (int cell = firstCell, offset = CELL_BYTES; offset < length; offset += CELL_BYTES) {
+            int nextCell = allocateCell();
+            setNextCell(cell, nextCell);
+            cell = nextCell;
         }
-        return sum;
+        long handle = (long) firstCell << Integer.SIZE | length;
+        copyEntry(handle, entry, true);
+        return handle;
     }
 
-    /** Counts a route with the bytes of {@code entry}, and returns their id. {@code entry} is kept if they are new. */
-    @SuppressWarnings("ReferenceEquality")
-    int addReference(byte[] entry, int hash, int guessedId) {
-        int id = guessedId != ABSENT && entries[guessedId] == entry ? guessedId : internEntry(entry, hash);
-        usages[id] += 2;
-        if ((usages[id] & 1) != 0) {
-            missingTokenCount++;
+    void removeEntry(long handle) {
+        int lastCell = getFirstCell(handle);
+        for (int offset = CELL_BYTES; offset < getLength(handle); offset += CELL_BYTES) {
+            lastCell = getNextCell(lastCell);
         }
-        return id;
+        setNextCell(lastCell, firstFreeCell);
+        firstFreeCell = getFirstCell(handle);
+        Arrays.fill(cachedHandles, 0);
     }
 
-    void removeReference(int id) {
-        usages[id] -= 2;
-        missingTokenCount -= usages[id] & 1;
-        if (usages[id] < 2) {
-            byte[] entry = Objects.requireNonNull(entries[id]);
-            slots.clearSlot(findPosition(entry, hashes[id]));
-            ENTRY.setRelease(entries, id, (byte[]) null);
-            freeIds.add(id);
-            connection.addMemoryUsage(-BYTES_PER_ENTRY - entry.length);
+    static int getLength(long handle) {
+        return (int) handle;
+    }
+
+    /** Returns an array that starts with the entry, and that the next call reuses. */
+    byte[] loadEntry(long handle) {
+        if (scratch.length < getLength(handle)) {
+            scratch = new byte[getLength(handle)];
         }
+        return copyEntry(handle, scratch, false);
     }
 
-    /** Returns {@link ReceivedAttributes#getLength}. */
-    int getAttributeLength(int id) {
-        return attributeLengths[id];
-    }
-
-    /** Returns the number of routes with {@link ReceivedAttributes#lacksImportToken}. */
-    int getMissingTokenCount() {
-        return missingTokenCount;
-    }
-
-    private int internEntry(byte[] entry, int hash) {
-        slots.ensureCapacity(idLimit + 1);
-        int position = findPosition(entry, hash);
-        int id = slots.getIndex(position);
-        if (id != ABSENT) {
-            return id;
+    ReceivedAttributes getAttributes(long handle) {
+        for (int position = 0; position < CACHE_SIZE; position++) {
+            if (cachedHandles[position] == handle) {
+                return cachedAttributes[position];
+            }
         }
-        id = freeIds.isEmpty() ? idLimit++ : freeIds.popInt();
-        if (id == hashes.length) {
-            int capacity = id + Math.max(16, id / 2);
-            entries = Arrays.copyOf(entries, capacity);
-            hashes = Arrays.copyOf(hashes, capacity);
-            attributeLengths = Arrays.copyOf(attributeLengths, capacity);
-            usages = Arrays.copyOf(usages, capacity);
-        }
-        ENTRY.setRelease(entries, id, entry);
-        hashes[id] = hash;
-        attributeLengths[id] = new ReceivedAttributes(entry).getLength();
-        usages[id] = new ReceivedAttributes(entry).lacksImportToken() ? 1 : 0;
-        slots.setSlot(position, hash, id);
-        connection.addMemoryUsage(BYTES_PER_ENTRY + entry.length);
-        return id;
+        nextCachePosition = (nextCachePosition + 1) % CACHE_SIZE;
+        cachedHandles[nextCachePosition] = handle;
+        cachedAttributes[nextCachePosition] = new ReceivedAttributes(copyEntry(handle, new byte[getLength(handle)], false));
+        return cachedAttributes[nextCachePosition];
     }
 
-    private int findPosition(byte[] entry, int hash) {
-        int position = slots.findPosition(hash, hash);
-        while (slots.getIndex(position) != ABSENT && !Arrays.equals(entries[slots.getIndex(position)], entry)) {
-            position = slots.findPosition(hash, position + 1);
+    /** Reads the cells that an entry has if they are consecutive. The caller must keep the result. */
+    int prefetchEntry(long handle) {
+        ByteBuffer page = getPage(getFirstCell(handle));
+        int start = getOffset(getFirstCell(handle));
+        int end = Math.min(start + getLength(handle), CELLS_PER_PAGE * CELL_BYTES) - 1;
+        return page.get(start) + page.get((start + end) >>> 1) + page.get(end);
+    }
+
+    /** Copies between an entry and the start of {@code bytes}, and returns that array. */
+    private byte[] copyEntry(long handle, byte[] bytes, boolean isWrite) {
+        int length = getLength(handle);
+        int cell = getFirstCell(handle);
+        for (int offset = 0; offset < length; cell = getNextCell(cell)) {
+            int firstCell = cell;
+            int end = offset + CELL_BYTES;
+            while (end < length && links.get(cell) == 0 && getOffset(cell + 1) != 0) {
+                cell++;
+                end += CELL_BYTES;
+            }
+            if (isWrite) {
+                getPage(firstCell).put(getOffset(firstCell), bytes, offset, Math.min(end, length) - offset);
+            } else {
+                getPage(firstCell).get(getOffset(firstCell), bytes, offset, Math.min(end, length) - offset);
+            }
+            offset = end;
         }
-        return position;
+        return bytes;
+    }
+
+    private int allocateCell() {
+        int cell = firstFreeCell;
+        if (cell != NO_CELL) {
+            firstFreeCell = getNextCell(cell);
+            return cell;
+        }
+        if (cellLimit == buffers.size() * CELLS_PER_PAGE) {
+            ByteBuf buffer = allocator.directBuffer(CELLS_PER_PAGE * CELL_BYTES);
+            pages = ObjectArrays.grow(pages, buffers.size() + 1);
+            pages[buffers.size()] = buffer.nioBuffer(0, buffer.capacity());
+            buffers.add(buffer);
+            memoryCounter.accept(buffer.capacity());
+        }
+        return cellLimit++;
+    }
+
+    private static int getFirstCell(long handle) {
+        return (int) (handle >>> Integer.SIZE);
+    }
+
+    private ByteBuffer getPage(int cell) {
+        return pages[cell / CELLS_PER_PAGE];
+    }
+
+    private static int getOffset(int cell) {
+        return (cell & (CELLS_PER_PAGE - 1)) * CELL_BYTES;
+    }
+
+    private int getNextCell(int cell) {
+        return links.get(cell) ^ (cell + 1);
+    }
+
+    private void setNextCell(int cell, int nextCell) {
+        links.set(cell, nextCell ^ (cell + 1));
+    }
+
+    /** Frees the memory. Any later read fails. */
+    void close() {
+        pages = new ByteBuffer[0];
+        buffers.forEach(ByteBuf::release);
+        buffers.clear();
     }
 }

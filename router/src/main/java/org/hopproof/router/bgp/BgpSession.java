@@ -1,5 +1,8 @@
 package org.hopproof.router.bgp;
 
+import org.hopproof.core.path.Update;
+import org.hopproof.formats.bgp.UpdateParser;
+import org.hopproof.router.session.ScannedMessage;
 import io.netty.buffer.Unpooled;
 import io.netty.handler.timeout.IdleState;
 import io.netty.util.NetUtil;
@@ -16,7 +19,6 @@ import org.hopproof.formats.bgp.MessageHeader;
 import org.hopproof.formats.bgp.OpenMessage;
 import org.hopproof.formats.bgp.UpdateEncoding;
 import org.hopproof.router.session.ConfiguredRouter;
-import org.hopproof.router.session.MessageBatch;
 import org.hopproof.router.session.RouterConnection;
 import org.jspecify.annotations.Nullable;
 
@@ -56,13 +58,18 @@ final class BgpSession extends RouterConnection {
     private State state = State.OPEN_SENT;
     private OpenMessage routerOpen = new OpenMessage();
     private UpdateEncoding encoding = new UpdateEncoding(true, 0, true);
-    private volatile BgpBatch.@Nullable SessionState decodingState;
+    private final ByteReader body = new ByteReader();
+
+    /** Both are null unless the session is established and sends candidate routes. */
+    private @Nullable CandidateRoutes candidates;
+
+    private @Nullable UpdateHandler updateHandler;
 
     /** Whether the end of the router's first table must be found with a route refresh that has not been requested yet. */
     private boolean needsRefresh;
 
     BgpSession(BgpSettings settings, ConfiguredRouter configuredRouter, RouterState router) {
-        super(configuredRouter, MessageHeader.LENGTH, MessageHeader.MAX_EXTENDED_MESSAGE_LENGTH);
+        super(configuredRouter, MessageHeader.LENGTH);
         address = configuredRouter.getAddress();
         this.router = router;
         asn = Asn.fromLong(settings.asn());
@@ -114,19 +121,54 @@ final class BgpSession extends RouterConnection {
     }
 
     @Override
-    protected MessageBatch createBatch() {
-        return new BgpBatch(this, asn);
+    protected int getMessageLength(byte[] input, int offset) {
+        int lengthOffset = offset + MessageHeader.MARKER_LENGTH;
+        return Byte.toUnsignedInt(input[lengthOffset]) << Byte.SIZE | Byte.toUnsignedInt(input[lengthOffset + 1]);
     }
 
-    /** Returns null unless the session is established and sends candidate routes. Thread-safe. */
-    BgpBatch.@Nullable SessionState getDecodingState() {
-        return decodingState;
+    @Override
+    protected boolean scanMessage(ByteReader message, ScannedMessage target) {
+        return updateHandler != null
+                && message.getRemaining() <= getMaxLength(MessageHeader.UPDATE)
+                && MessageHeader.skipUpdateHeader(message)
+                && updateHandler.scanUpdate(message, target);
     }
 
-    /** Returns null until the session is established. */
-    @Nullable
-    UpdateEncoding getEstablishedEncoding() {
-        return state == State.ESTABLISHED ? encoding : null;
+    @Override
+    protected boolean applyKnownUpdate(ScannedMessage message) {
+        return Objects.requireNonNull(updateHandler).applyKnownUpdate(message);
+    }
+
+    @Override
+    protected void handleMessage(ByteReader message) {
+        int type = MessageHeader.readMessage(message, body);
+        if (type != MessageHeader.UPDATE || state != State.ESTABLISHED) {
+            handleControlMessage(type);
+            return;
+        }
+        UpdateParser parser = getContext().loop().parser;
+        if (updateHandler == null) {
+            parser.parseUpdate(body, encoding);
+        } else {
+            updateHandler.handleUpdate(body);
+            requestFirstRefresh();
+        }
+        if (parser.getAttributeError() != null) {
+            logWarning("treating the routes of an UPDATE as withdrawn: " + parser.getAttributeError());
+        }
+        if (updateHandler == null && parser.nextAnnouncement()) {
+            logWarning("ignoring routes from a session that did not negotiate ADD-PATH send");
+        }
+    }
+
+    @Override
+    protected Update readCurrentRoute() {
+        return Objects.requireNonNull(updateHandler).readCurrentRoute();
+    }
+
+    @Override
+    protected boolean keepsAttributes() {
+        return true;
     }
 
     private int getMaxLength(int type) {
@@ -145,20 +187,20 @@ final class BgpSession extends RouterConnection {
     }
 
     /** Handles any message but an UPDATE of an established session. */
-    void handleControlMessage(int type, ByteReader body) {
+    private void handleControlMessage(int type) {
         if (type == MessageHeader.KEEPALIVE && state != State.OPEN_SENT) {
             if (state == State.OPEN_CONFIRM) {
                 establishSession();
-            } else if (decodingState != null && routerOpen.hasEnhancedRouteRefresh) {
-                Family family = decodingState.candidates().returnedRoutes.onKeepalive();
+            } else if (candidates != null && routerOpen.hasEnhancedRouteRefresh) {
+                Family family = candidates.returnedRoutes.onKeepalive();
                 if (family != null) {
                     requestRefresh(family.getMask());
                 }
             }
         } else if (type == MessageHeader.OPEN && state == State.OPEN_SENT) {
-            handleOpen(body);
+            handleOpen();
         } else if (type == MessageHeader.ROUTE_REFRESH && state == State.ESTABLISHED) {
-            handleRouteRefresh(body);
+            handleRouteRefresh();
         } else if (type == MessageHeader.NOTIFICATION) {
             endSession(
                     "the router sent error code " + body.readUnsignedByte() + ", subcode " + body.readUnsignedByte(),
@@ -171,7 +213,7 @@ final class BgpSession extends RouterConnection {
         }
     }
 
-    private void handleOpen(ByteReader body) {
+    private void handleOpen() {
         int version = new ByteReader().copyRange("OPEN", body).readUnsignedByte();
         if (version != OpenMessage.VERSION) {
             failSession(
@@ -234,16 +276,12 @@ final class BgpSession extends RouterConnection {
         if (sendsCandidates()) {
             needsRefresh = !routerOpen.sendsEndOfRib && routerOpen.hasEnhancedRouteRefresh && receivesVerdicts();
             int awaitedFamilies = routerOpen.sendsEndOfRib || needsRefresh ? routerOpen.families : 0;
-            CandidateRoutes routes = new CandidateRoutes(asn, routerOpen.routerId, awaitedFamilies, this, router);
-            decodingState = new BgpBatch.SessionState(routes, encoding, getMaxLength(MessageHeader.UPDATE));
-            router.setCandidateSession(this, routes);
+            candidates = new CandidateRoutes(asn, routerOpen.routerId, awaitedFamilies, this, router);
+            updateHandler = new UpdateHandler(candidates, encoding, asn, getContext().loop().parser);
+            router.setCandidateSession(this, candidates);
         }
         if (receivesVerdicts()) {
-            VerdictSender sender = new VerdictSender(
-                    this,
-                    routerOpen,
-                    new NextHops(Objects.requireNonNull(ownAddress), address),
-                    router::sendQueuedRoutes);
+            VerdictSender sender = new VerdictSender(getChannel(), routerOpen, new NextHops(Objects.requireNonNull(ownAddress), address));
             if (routerOpen.isRestarting) {
                 sender.writeEndOfRib(Family.ALL_MASK);
                 sender.flush();
@@ -256,7 +294,7 @@ final class BgpSession extends RouterConnection {
      * A router without graceful restart sends no End-of-RIB, but marks the end of a refresh. The request follows its first
      * UPDATE, because BIRD ignores one that arrives before it has begun to send.
      */
-    void onUpdateApplied() {
+    private void requestFirstRefresh() {
         if (needsRefresh) {
             needsRefresh = false;
             requestRefresh(routerOpen.families);
@@ -273,7 +311,7 @@ final class BgpSession extends RouterConnection {
         getChannel().writeAndFlush(message.copyToBuffer());
     }
 
-    private void handleRouteRefresh(ByteReader body) {
+    private void handleRouteRefresh() {
         int afi = body.readUnsignedShort();
         int subtype = body.readUnsignedByte();
         Family family = Family.find(afi, body.readUnsignedByte());
@@ -282,10 +320,10 @@ final class BgpSession extends RouterConnection {
         }
         if (subtype == RouteRefresh.REQUEST) {
             router.resendRoutes(family);
-        } else if (subtype == RouteRefresh.BEGIN && decodingState != null) {
-            decodingState.candidates().beginRefresh(family);
-        } else if (subtype == RouteRefresh.END && decodingState != null) {
-            decodingState.candidates().endRefresh(family);
+        } else if (subtype == RouteRefresh.BEGIN && candidates != null) {
+            candidates.beginRefresh(family);
+        } else if (subtype == RouteRefresh.END && candidates != null) {
+            candidates.endRefresh(family);
         }
     }
 
@@ -324,7 +362,8 @@ final class BgpSession extends RouterConnection {
         failSession(Notification.TOO_MANY_PREFIXES, cause);
     }
 
-    void resetSession(String cause) {
+    @Override
+    protected void resetSession(String cause) {
         failSession(Notification.ADMINISTRATIVE_RESET, cause);
     }
 

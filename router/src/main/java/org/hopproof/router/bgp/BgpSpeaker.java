@@ -41,7 +41,7 @@ public final class BgpSpeaker {
         for (String router : settings.routers()) {
             InetAddress address = NetUtil.createInetAddressFromIpAddressString(router);
             states.put(
-                    address, new RouterState(address, EnforcementRules.DEFAULT, context.tableLoop(), networkRouters));
+                    address, new RouterState(address, EnforcementRules.DEFAULT, context.getEventLoop(), networkRouters));
         }
         networkRouters.addAll(states.values());
         states.values().forEach(routerRegistry);

@@ -1,10 +1,11 @@
 package org.hopproof.router.bgp;
 
+import org.hopproof.router.session.AttributeSets;
+import org.hopproof.router.session.PagedIntArray;
 import io.netty.util.NetUtil;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.function.IntPredicate;
-import org.hopproof.core.HashSlots;
 import org.hopproof.core.path.NormalizedPath;
 import org.hopproof.core.path.Update;
 import org.hopproof.formats.bgp.Family;
@@ -12,7 +13,6 @@ import org.hopproof.router.enforcement.Exemption;
 import org.hopproof.router.enforcement.Mode;
 import org.hopproof.router.enforcement.PrefixKey;
 import org.hopproof.router.enforcement.RouterEnforcement;
-import org.hopproof.router.session.DecodedRoutes;
 import org.hopproof.router.session.PrefixIndex;
 import org.hopproof.router.session.RouteStore;
 import org.hopproof.router.session.RouteVerdict;
@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Runs on the connection's event loop only.
  */
-final class CandidateRoutes {
+final class CandidateRoutes implements RouteStore.Owner {
     static final byte NO_VERDICT = 0;
 
     /** In place of a verdict: the entry is no route, but a node's rejection that the router has relayed. */
@@ -35,8 +35,8 @@ final class CandidateRoutes {
     /** Added to the code of a rejected route that an exemption keeps in use. */
     private static final byte EXEMPT = 8;
 
-    /** The arrays of this class and of {@link ReturnedRoutes}, and the latter's queue. */
-    private static final int BYTES_PER_ROUTE = 28;
+    /** The byte arrays and the bit sets of this class and of {@link ReturnedRoutes}. */
+    private static final int BYTES_PER_ROUTE = 3;
 
     final RouterState router;
     final RouteStore store;
@@ -46,15 +46,19 @@ final class CandidateRoutes {
     final AttributeTable attributeTable;
     final InheritingAggregates inheritingAggregates;
     private final int routerId;
+    private final Update cover = new Update();
     private final RouterConnection connection;
 
-    /** The id in {@link #attributeTable} plus 1; 0 for a withdrawn route, which keeps its index until the router has been told. */
-    private int[] attributeNumbers = {};
+    /** The detail of a route's set is its handle in {@link #attributeTable}. */
+    private final AttributeSets sets;
+
+    /** By set, the cluster id with which the router reflected its routes, or 0. */
+    private final PagedIntArray clusterIds;
 
     private byte[] verdictCodes = {};
 
-    /** The leaker of a leak, or 0 if it has several; the path hash of a relayed rejection. */
-    private int[] details = {};
+    /** The leaker of a leak, or 0 if it has several. */
+    private final PagedIntArray leakers;
 
     /** The routes with each of the codes that {@link RouteVerdict#isRejected} accepts, with and without {@link #EXEMPT}. */
     private final int[] rejectedCounts = new int[2 * EXEMPT];
@@ -74,14 +78,20 @@ final class CandidateRoutes {
     /** The cluster id with which the router last reflected a route to the node, or 0. */
     private int clusterId;
 
+    /** The routes with {@link SetKind#LACKS_IMPORT_TOKEN}. */
+    private int missingTokenCount;
+
     /** {@code awaitedFamilies} is the set of families for which the router will mark the end of its table. */
     CandidateRoutes(int asn, int routerId, int awaitedFamilies, RouterConnection connection, RouterState router) {
         this.router = router;
         this.routerId = routerId;
-        attributeTable = new AttributeTable(connection);
+        attributeTable = new AttributeTable(connection.getChannel().alloc(), connection::addAttributeUsage, connection::addMemoryUsage);
         this.connection = connection;
         encoder = new AttributeEncoder(asn, routerId);
-        store = new RouteStore(connection, this::handleVerdict, this::readVerifiedRoute);
+        store = new RouteStore(connection, this);
+        sets = store.getSets();
+        clusterIds = new PagedIntArray(connection::addMemoryUsage);
+        leakers = new PagedIntArray(connection::addMemoryUsage);
         prefixes = store.getPrefixes();
         inheritingAggregates = new InheritingAggregates(prefixes);
         returnedRoutes = new ReturnedRoutes(this, awaitedFamilies, connection);
@@ -91,16 +101,18 @@ final class CandidateRoutes {
         return verdictCodes.length;
     }
 
+    /** Returns false for a withdrawn route, which keeps its index until the router has been told. */
     boolean hasAttributes(int index) {
-        return attributeNumbers[index] != 0;
+        return store.getSetId(index) != AttributeSets.ABSENT;
     }
 
-    int getAttributeId(int index) {
-        return attributeNumbers[index] - 1;
+    /** Returns the route's handle in {@link #attributeTable}, or 0 if it is withdrawn or a relayed rejection. */
+    long getAttributeHandle(int index) {
+        return hasAttributes(index) && !isRelayedRejection(index) ? sets.getDetail(store.getSetId(index)) : 0;
     }
 
     ReceivedAttributes getAttributes(int index) {
-        return new ReceivedAttributes(attributeTable.getEntry(getAttributeId(index)));
+        return attributeTable.getAttributes(getAttributeHandle(index));
     }
 
     byte getVerdictCode(int index) {
@@ -123,7 +135,6 @@ final class CandidateRoutes {
 
     /** Returns whether a less specific prefix than that of {@code route} has a usable route. */
     boolean hasCoveringRoute(Update route) {
-        Update cover = new Update();
         for (int length = route.prefixLength - 1; length >= 0; length--) {
             PrefixKey.create(route, length).copyTo(cover);
             int index = prefixes.findPrefix(cover);
@@ -147,7 +158,7 @@ final class CandidateRoutes {
         boolean isUsable = isAccepted(index) && (verdictCodes[index] != NO_VERDICT || !store.isPending(index));
         if (isUsable != usableIndices.get(index)) {
             usableIndices.set(index, isUsable);
-            returnedRoutes.onUsabilityChange(index, isUsable);
+            returnedRoutes.enforcer.onUsabilityChange(index, isUsable);
         }
     }
 
@@ -155,7 +166,7 @@ final class CandidateRoutes {
     UnroutedPrefixLimit.Source getSource(int index) {
         return new UnroutedPrefixLimit.Source(
                 Exemption.getNeighbor(readVerifiedRoute(index)),
-                details[index],
+                leakers.get(index),
                 getVerdictCode(index) == RouteVerdict.MALFORMED);
     }
 
@@ -172,7 +183,7 @@ final class CandidateRoutes {
 
     /** Returns the hash of a route's AS path, or of the path that a relayed rejection is about. */
     int getPathHash(int index) {
-        return isRelayedRejection(index) ? details[index] : encoder.hashPath(getAttributes(index));
+        return isRelayedRejection(index) ? (int) sets.getDetail(store.getSetId(index)) : encoder.hashPath(getAttributes(index));
     }
 
     /** Returns whether {@code prefix} has an accepted eBGP route with a verdict, whose path hash passes the filter. */
@@ -190,79 +201,81 @@ final class CandidateRoutes {
         return false;
     }
 
-    /** {@code reflectingClusterId} is 0 for a route that the router did not reflect. */
-    void recordClusterId(int reflectingClusterId) {
-        if (reflectingClusterId != 0) {
-            clusterId = reflectingClusterId;
-        }
+    /** {@code reflectingClusterId} is 0 for routes that the router did not reflect. */
+    void setClusterId(int setId, int reflectingClusterId) {
+        clusterIds.set(setId, reflectingClusterId);
     }
 
-    void addRelayedRejection(DecodedRoutes routes, int row, int pathHash, boolean isHeld) {
-        int index =
-                addRoute(routes, row, attributeTable.addReference(ReceivedAttributes.EMPTY_ENTRY, 0, HashSlots.ABSENT));
+    /** Adds or replaces the route with the prefix of {@code route}, or a relayed rejection. */
+    void announceRoute(Update route, int pathId, int setId) {
+        int index = store.addRoute(route, pathId);
+        if (index == verdictCodes.length) {
+            growArrays();
+        }
+        unrefreshedIndices.clear(index);
+        forgetAttributes(index);
+        int kind = sets.getKind(setId);
+        if ((kind & SetKind.RELAYED_REJECTION) != 0) {
+            setRelayedRejection(index, setId, (kind & SetKind.HELD) != 0);
+            return;
+        }
+        missingTokenCount += (kind & SetKind.LACKS_IMPORT_TOKEN) != 0 ? 1 : 0;
+        setRoute(index, setId, (kind & SetKind.EXTERNAL) != 0);
+        if ((kind & SetKind.INHERITING_AGGREGATE) != 0) {
+            inheritingAggregates.addRoute(index, (kind & SetKind.EXTERNAL) == 0);
+        }
+        clusterId = clusterIds.get(setId) == 0 ? clusterId : clusterIds.get(setId);
+    }
+
+    private void growArrays() {
+        int addedCount = Math.max(16, verdictCodes.length / 4);
+        connection.addMemoryUsage((long) addedCount * BYTES_PER_ROUTE);
+        verdictCodes = Arrays.copyOf(verdictCodes, verdictCodes.length + addedCount);
+        returnedRoutes.setCapacity(verdictCodes.length);
+    }
+
+    private void setRelayedRejection(int index, int setId, boolean isHeld) {
         store.unwatchRoute(index);
+        store.setAttributes(index, setId);
         setVerdictCode(index, RELAYED_REJECTION);
-        details[index] = pathHash;
         heldIndices.set(index, isHeld);
         updateUsability(index);
         returnedRoutes.onRelayedRejection(index);
     }
 
-    private int addRoute(DecodedRoutes routes, int row, int attributeId) {
-        int index = store.addRoute(routes, row);
-        if (index == verdictCodes.length) {
-            int capacity = prefixes.getCapacity();
-            connection.addMemoryUsage((long) (capacity - index) * BYTES_PER_ROUTE);
-            verdictCodes = Arrays.copyOf(verdictCodes, capacity);
-            attributeNumbers = Arrays.copyOf(attributeNumbers, capacity);
-            details = Arrays.copyOf(details, capacity);
-            returnedRoutes.setCapacity(capacity);
-        }
-        setAttributes(index, attributeId);
-        unrefreshedIndices.clear(index);
-        return index;
-    }
-
-    /**
-     * Takes over the caller's reference to {@code attributeId}, and returns the route's index. {@code hasPath} is false
-     * for an internal route.
-     */
-    int announceRoute(DecodedRoutes routes, int row, int attributeId, boolean hasPath) {
-        boolean keepsHold = hasPath && !heldIndices.isEmpty() && repeatsHeldPath(routes, row, attributeId);
-        int index = addRoute(routes, row, attributeId);
-        if (keepsHold) {
+    /** {@code hasPath} is false for an internal route. */
+    private void setRoute(int index, int setId, boolean hasPath) {
+        if (hasPath && isHeld(index) && repeatsHeldPath(index, setId)) {
+            store.setAttributes(index, setId);
             returnedRoutes.onRouteChange(index);
-            return index;
+            return;
         }
         if (!hasPath || isRelayedRejection(index)) {
             setVerdictCode(index, NO_VERDICT);
         }
         if (verdictCodes[index] == RouteVerdict.NOT_EVALUATED && !store.isPending(index)) {
             // A repetition of a refused route is verified at once, ahead of the retries.
+            store.setAttributes(index, setId);
             store.unwatchRoute(index);
         }
         if (hasPath) {
-            store.watchRoute(index, routes, row);
+            store.watchRoute(index, setId);
         } else {
             // An internal route has no hop to verify, but may be the alternative to a leak.
             store.unwatchRoute(index);
+            store.setAttributes(index, setId);
         }
         updateUsability(index);
         returnedRoutes.onRouteChange(index);
-        return index;
     }
 
     /**
      * Returns whether the announcement changes neither the path nor the session of a held leak. The leak then stays watched
      * as it was, since a new evaluation would end its hold, and any neighbor could cause one by changing a community.
      */
-    private boolean repeatsHeldPath(DecodedRoutes routes, int row, int attributeId) {
-        int index = store.findRoute(routes, row);
-        if (index == PrefixIndex.ABSENT || !isHeld(index) || isRelayedRejection(index)) {
-            return false;
-        }
-        return hasPathOf(
-                index, encoder.readVerifiedRoute(new ReceivedAttributes(attributeTable.getEntry(attributeId))));
+    private boolean repeatsHeldPath(int index, int setId) {
+        return !isRelayedRejection(index)
+                && hasPathOf(index, encoder.readVerifiedRoute(attributeTable.getAttributes(sets.getDetail(setId))));
     }
 
     /** Returns whether the route at {@code index} has the role and the well-formed path of {@code other}, prepends aside. */
@@ -275,17 +288,18 @@ final class CandidateRoutes {
                 && Arrays.equals(path.asns, 0, path.length, otherPath.asns, 0, otherPath.length);
     }
 
-    void withdrawRoute(DecodedRoutes routes, int row) {
-        int index = store.findRoute(routes, row);
+    void withdrawRoute(Update route, int pathId) {
+        int index = prefixes.findRoute(route, pathId);
         if (index != PrefixIndex.ABSENT && hasAttributes(index)) {
             withdrawRoute(index);
         }
     }
 
     private void withdrawRoute(int index) {
-        setAttributes(index, HashSlots.ABSENT);
+        forgetAttributes(index);
         setVerdictCode(index, NO_VERDICT);
         store.unwatchRoute(index);
+        store.setAttributes(index, AttributeSets.ABSENT);
         updateUsability(index);
         if (!returnedRoutes.onRouteChange(index)) {
             store.removeRoute(index);
@@ -321,25 +335,33 @@ final class CandidateRoutes {
         return prefix.ipVersion == family.ipVersion;
     }
 
-    private void setAttributes(int index, int attributeId) {
+    /** Precedes the replacement or the removal of a route's attributes. */
+    private void forgetAttributes(int index) {
         if (hasAttributes(index)) {
-            attributeTable.removeReference(getAttributeId(index));
+            missingTokenCount -= (sets.getKind(store.getSetId(index)) & SetKind.LACKS_IMPORT_TOKEN) != 0 ? 1 : 0;
             inheritingAggregates.removeRoute(index);
         }
-        attributeNumbers[index] = attributeId + 1;
     }
 
-    private void handleVerdict(int index, byte code, int leaker, boolean isFirst) {
+    @Override
+    public void onSetRemoval(int setId) {
+        if ((sets.getKind(setId) & SetKind.RELAYED_REJECTION) == 0) {
+            attributeTable.removeEntry(sets.getDetail(setId));
+        }
+    }
+
+    @Override
+    public void onVerdict(int index, byte code, int leaker, boolean isFirst) {
         boolean isHeld = code == RouteVerdict.HELD;
         heldIndices.set(index, isHeld);
         unevaluatedIndices.set(index, code == RouteVerdict.NOT_EVALUATED);
-        applyVerdict(index, isHeld ? RouteVerdict.LEAK : code, isHeld ? details[index] : leaker, isFirst);
+        applyVerdict(index, isHeld ? RouteVerdict.LEAK : code, isHeld ? leakers.get(index) : leaker, isFirst);
     }
 
     private void applyVerdict(int index, byte code, int leaker, boolean isFirst) {
         boolean wasRejected = isRejected(index);
         if (RouteVerdict.isRejected(code)) {
-            details[index] = leaker;
+            leakers.set(index, leaker);
             setVerdictCode(index, findExemption(index) == null ? code : code | EXEMPT);
         } else if (code == RouteVerdict.NOT_EVALUATED && !isFirst && !wasRejected && verdictCodes[index] != code) {
             // Strict mode keeps a route that it has admitted.
@@ -366,18 +388,19 @@ final class CandidateRoutes {
 
     /** Returns the leaker of a route with a rejecting verdict, or 0 unless it has exactly one. */
     int getLeaker(int index) {
-        return details[index];
+        return leakers.get(index);
     }
 
     @Nullable
     Exemption findExemption(int index) {
         return router.getRules().hasExemptions()
-                ? router.getRules().findExemption(readVerifiedRoute(index), details[index])
+                ? router.getRules().findExemption(readVerifiedRoute(index), leakers.get(index))
                 : null;
     }
 
     /** Returns the prefix and the path as they were verified, in an object that the next call reuses. */
-    Update readVerifiedRoute(int index) {
+    @Override
+    public Update readVerifiedRoute(int index) {
         Update route = encoder.readVerifiedRoute(getAttributes(index));
         prefixes.readPrefix(index, route);
         return route;
@@ -388,13 +411,18 @@ final class CandidateRoutes {
         returnedRoutes.resetLimit();
         for (int index = 0; index < verdictCodes.length; index++) {
             if (RouteVerdict.isRejected(getVerdictCode(index))) {
-                applyVerdict(index, getVerdictCode(index), details[index], false);
+                applyVerdict(index, getVerdictCode(index), leakers.get(index), false);
             } else if (verdictCodes[index] == RouteVerdict.NOT_EVALUATED) {
                 returnedRoutes.onVerdict(index, false);
             } else if (isRelayedRejection(index) && isHeld(index)) {
                 returnedRoutes.onRouteChange(index);
             }
         }
+    }
+
+    void close() {
+        returnedRoutes.close();
+        attributeTable.close();
     }
 
     RouterEnforcement createStatus(String address, Mode mode) {
@@ -404,9 +432,9 @@ final class CandidateRoutes {
                 rejectedCounts[RouteVerdict.LEAK],
                 rejectedCounts[RouteVerdict.MALFORMED],
                 rejectedCounts[RouteVerdict.LEAK | EXEMPT] + rejectedCounts[RouteVerdict.MALFORMED | EXEMPT],
-                returnedRoutes.limit.getPrefixCount(),
-                returnedRoutes.limit.isExceeded(),
-                attributeTable.getMissingTokenCount(),
+                returnedRoutes.enforcer.limit.getPrefixCount(),
+                returnedRoutes.enforcer.limit.isExceeded(),
+                missingTokenCount,
                 clusterId == 0 || clusterId == routerId ? null : NetUtil.intToIpAddress(clusterId),
                 inheritingAggregates.getFirstPrefix(),
                 returnedRoutes.fibSuppression.isDetected());

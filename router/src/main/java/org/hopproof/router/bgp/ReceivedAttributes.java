@@ -5,15 +5,10 @@ import org.hopproof.formats.bgp.ByteReader;
 import org.hopproof.formats.bgp.ByteWriter;
 
 /**
- * A view of an entry of the {@link AttributeTable}. The entry has the attributes from {@link
- * AttributeEncoder#writeStoredForm}, the next hop, its length, and 1 if the import token is missing. It never changes.
+ * A copy of an entry of the {@link AttributeTable}. The entry has the attributes from {@link
+ * AttributeEncoder#writeStoredForm}, the next hop, and its length in one byte. It never changes.
  */
 final class ReceivedAttributes {
-    private static final int TRAILER_LENGTH = 2;
-
-    /** The entry of a relayed rejection. */
-    static final byte[] EMPTY_ENTRY = new byte[TRAILER_LENGTH];
-
     final byte[] entry;
 
     ReceivedAttributes(byte[] entry) {
@@ -21,29 +16,23 @@ final class ReceivedAttributes {
     }
 
     /** Completes an entry whose attributes {@code output} ends with. */
-    static void finishEntry(ByteWriter output, ByteReader nextHop, boolean lacksImportToken) {
+    static void finishEntry(ByteWriter output, ByteReader nextHop) {
         int nextHopLength = nextHop.getRemaining();
         nextHop.readRemaining(output);
-        output.writeByte(nextHopLength).writeByte(lacksImportToken ? 1 : 0);
+        output.writeByte(nextHopLength);
     }
 
     /** Returns the length of the attributes at the start of {@link #entry}. */
     int getLength() {
-        return entry.length - TRAILER_LENGTH - entry[entry.length - TRAILER_LENGTH];
+        return getLength(entry, entry.length);
     }
 
-    /** Reads each cache line of a usual entry. The caller must keep the result, or the compiler drops the loads. */
-    int prefetchBytes() {
-        int last = entry.length - 1;
-        return entry[last / 4] + entry[last / 2] + entry[3 * last / 4] + entry[last];
+    /** The same for the entry in the first {@code entryLength} of {@code bytes}. */
+    static int getLength(byte[] bytes, int entryLength) {
+        return entryLength - 1 - bytes[entryLength - 1];
     }
 
     byte[] copyNextHop() {
-        return Arrays.copyOfRange(entry, getLength(), entry.length - TRAILER_LENGTH);
-    }
-
-    /** Returns whether the route came from a neighbor of this router, and lacks the link token of its import policy. */
-    boolean lacksImportToken() {
-        return entry[entry.length - 1] != 0;
+        return Arrays.copyOfRange(entry, getLength(), entry.length - 1);
     }
 }

@@ -44,7 +44,7 @@ record RejectedRouteListing(CandidateRoutes routes, String address) {
     }
 
     private RejectedRoute createRoute(int index) {
-        RejectedRoute.Action action = routes.returnedRoutes.findAction(index);
+        RejectedRoute.Action action = routes.returnedRoutes.enforcer.findAction(index);
         return RejectedRoute.create(
                 address,
                 index,
@@ -54,6 +54,6 @@ record RejectedRouteListing(CandidateRoutes routes, String address) {
                 routes.getLeaker(index),
                 action,
                 action == RejectedRoute.Action.EXEMPT ? routes.findExemption(index) : null,
-                routes.returnedRoutes.isUnrouted(index));
+                routes.returnedRoutes.enforcer.isUnrouted(index));
     }
 }

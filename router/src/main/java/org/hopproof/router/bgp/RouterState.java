@@ -145,7 +145,7 @@ final class RouterState implements EnforcedRouter {
             }
         }
         if (session == candidateSession && routes != null) {
-            routes.returnedRoutes.close();
+            routes.close();
             routes = null;
             candidateSession = null;
             if (verdictSession != null) {

@@ -1,19 +1,19 @@
 package org.hopproof.router.bgp;
 
+import io.netty.buffer.ByteBuf;
+import java.util.Arrays;
+import org.hopproof.formats.bgp.ByteWriter;
+import org.jspecify.annotations.Nullable;
 import io.netty.channel.Channel;
-import java.util.ArrayDeque;
 import org.hopproof.core.path.Update;
 import org.hopproof.formats.bgp.Family;
 import org.hopproof.formats.bgp.MessageHeader;
 import org.hopproof.formats.bgp.OpenMessage;
 import org.hopproof.formats.bgp.UpdateWriter;
-import org.hopproof.router.session.RouterConnection;
 
-/** Writes returned routes to the session on which a router receives them. Batches of them are encoded on
- * any thread, and written in order. Runs on that session's event loop. */
+/** Writes returned routes to the session on which a router receives them. Runs on that session's event loop. */
 final class VerdictSender {
-    private static final int BATCH_BYTES = 1 << 18;
-    private static final int MAX_UNWRITTEN_BATCH_COUNT = 8;
+    private static final int BUFFER_BYTES = 1 << 16;
 
     final NextHops nextHops;
 
@@ -23,9 +23,7 @@ final class VerdictSender {
     /** Whether the router may be FRR, which selects a rejection only if its next hop resolves, and sends it back. */
     final boolean mayBeFrr;
 
-    private final RouterConnection connection;
     private final Channel channel;
-    private final Runnable writeListener;
     private final int families;
 
     /**
@@ -35,31 +33,35 @@ final class VerdictSender {
     private final int endOfRibFamilies;
 
     private final int enhancedRefreshFamilies;
-    private final int maxMessageLength;
-    private final ArrayDeque<OutputBatch> unwrittenBatches = new ArrayDeque<>();
-    private final ArrayDeque<OutputBatch> spareBatches = new ArrayDeque<>();
-    private OutputBatch openBatch = new OutputBatch();
+    private final UpdateWriter writer;
+    private final ByteWriter attributes = new ByteWriter();
+    private byte[] nextHop = {};
 
-    /** {@code writeListener} runs when a batch was written, which may have made this sender writable. */
-    VerdictSender(RouterConnection connection, OpenMessage routerOpen, NextHops nextHops, Runnable writeListener) {
-        this.connection = connection;
-        this.writeListener = writeListener;
-        channel = connection.getChannel();
+    /** The messages since the last write to the channel. */
+    private @Nullable ByteBuf output;
+
+    /** The handle and the code of the writer's current group, if that has stored attributes, and otherwise 0. */
+    private long groupHandle;
+
+    private int groupCode;
+    private int groupIpVersion;
+
+    VerdictSender(Channel channel, OpenMessage routerOpen, NextHops nextHops) {
+        this.channel = channel;
         this.nextHops = nextHops;
         isStrict = (routerOpen.addPathSendFamilies & routerOpen.families) == 0;
         mayBeFrr = routerOpen.hasHostname && !isStrict;
         families = routerOpen.families & routerOpen.addPathReceiveFamilies;
         endOfRibFamilies = routerOpen.sendsEndOfRib ? families : 0;
         enhancedRefreshFamilies = routerOpen.hasEnhancedRouteRefresh ? families : 0;
-        maxMessageLength = routerOpen.hasExtendedMessages
+        int maxMessageLength = routerOpen.hasExtendedMessages
                 ? MessageHeader.MAX_EXTENDED_MESSAGE_LENGTH
                 : MessageHeader.MAX_MESSAGE_LENGTH;
+        writer = new UpdateWriter(maxMessageLength, true, this::writeMessage);
     }
 
     boolean isWritable() {
-        // The channel is asked once for each batch.
-        return openBatch.getMaxByteCount() > 0
-                || (unwrittenBatches.size() < MAX_UNWRITTEN_BATCH_COUNT && channel.isWritable());
+        return channel.isWritable();
     }
 
     /** Returns whether the router negotiated ADD-PATH receive for {@code family}. */
@@ -70,68 +72,98 @@ final class VerdictSender {
     /**
      * Returns false, and writes nothing, if the route exceeds the message length limit.
      *
-     * @param code the value of the verdict community, with which the attributes of {@code entry} end
-     * @param entry as in {@link ReceivedAttributes}, with attributes of {@code attributeLength} bytes
+     * @param code the value of the verdict community, with which the attributes end
      */
-    boolean writeAnnouncement(Update route, int pathId, int code, byte[] entry, int attributeLength) {
-        if (UpdateWriter.MAX_ROUTE_OVERHEAD + attributeLength > maxMessageLength) {
+    boolean writeAnnouncement(Update route, int pathId, int code, ReceivedAttributes received) {
+        groupHandle = 0;
+        int length = received.getLength();
+        if (!writer.hasCapacityFor(length)) {
             return false;
         }
-        addRow(route, pathId, code, entry, attributeLength);
+        attributes.clear().writeBytes(received.entry, 0, length).setByte(length - 1, code);
+        Family family = Family.ofIpVersion(route.ipVersion);
+        if (!writer.isAnnouncing(family, readNextHop(received.entry, received.entry.length), attributes)) {
+            writer.startAnnouncements(family, nextHop).writeBytes(attributes);
+        }
+        writer.addPrefix(route, pathId);
         return true;
     }
 
+    /** The same for the entry of {@code table} with {@code handle}, which must exist until the next {@link #flush}. */
+    boolean writeAnnouncement(Update route, int pathId, int code, AttributeTable table, long handle) {
+        if (handle != groupHandle || code != groupCode || route.ipVersion != groupIpVersion) {
+            byte[] entry = table.loadEntry(handle);
+            int length = ReceivedAttributes.getLength(entry, AttributeTable.getLength(handle));
+            if (!writer.hasCapacityFor(length)) {
+                return false;
+            }
+            writer.startAnnouncements(
+                            Family.ofIpVersion(route.ipVersion), readNextHop(entry, AttributeTable.getLength(handle)))
+                    .writeBytes(entry, 0, length)
+                    .setByte(length - 1, code);
+            groupHandle = handle;
+            groupCode = code;
+            groupIpVersion = route.ipVersion;
+        }
+        writer.addPrefix(route, pathId);
+        return true;
+    }
+
+    private byte[] readNextHop(byte[] entry, int entryLength) {
+        int start = ReceivedAttributes.getLength(entry, entryLength);
+        if (!Arrays.equals(nextHop, 0, nextHop.length, entry, start, entryLength - 1)) {
+            nextHop = Arrays.copyOfRange(entry, start, entryLength - 1);
+        }
+        return nextHop;
+    }
+
     void writeWithdrawal(Update route, int pathId) {
-        addRow(route, pathId, OutputBatch.WITHDRAWAL, ReceivedAttributes.EMPTY_ENTRY, 0);
+        groupHandle = 0;
+        writer.startWithdrawals(Family.ofIpVersion(route.ipVersion));
+        writer.addPrefix(route, pathId);
     }
 
     /** Writes End-of-RIB for those of the set {@code markedFamilies} that are in {@link #endOfRibFamilies}. */
     void writeEndOfRib(int markedFamilies) {
-        writeMarkers(markedFamilies & endOfRibFamilies, OutputBatch.END_OF_RIB);
-    }
-
-    /** Writes the start or the end of a route refresh, if the router offers enhanced route refresh. */
-    void writeRefreshMarker(int markedFamilies, int code) {
-        writeMarkers(markedFamilies & enhancedRefreshFamilies, code);
-    }
-
-    private void writeMarkers(int markedFamilies, int code) {
-        Update marker = new Update();
+        groupHandle = 0;
         for (Family family : Family.values()) {
-            if (family.isIn(markedFamilies)) {
-                marker.ipVersion = family.ipVersion;
-                addRow(marker, 0, code, ReceivedAttributes.EMPTY_ENTRY, 0);
+            if (family.isIn(markedFamilies & endOfRibFamilies)) {
+                writer.writeEndOfRib(family);
             }
         }
     }
 
-    private void addRow(Update route, int pathId, int code, byte[] entry, int attributeLength) {
-        openBatch.addRow(route, pathId, code, entry, attributeLength);
-        if (openBatch.getMaxByteCount() >= BATCH_BYTES) {
-            flush();
+    /** Writes {@link RouteRefresh#BEGIN} or {@link RouteRefresh#END}, if the router offers enhanced route refresh. */
+    void writeRefreshMarker(int markedFamilies, int subtype) {
+        writer.finishMessage();
+        for (Family family : Family.values()) {
+            if (family.isIn(markedFamilies & enhancedRefreshFamilies)) {
+                RouteRefresh.writeMessage(attributes.clear(), family, subtype);
+                writeMessage(attributes);
+            }
         }
     }
 
+    private void writeMessage(ByteWriter message) {
+        if (output != null && output.writableBytes() < message.getLength()) {
+            channel.write(output);
+            output = null;
+        }
+        if (output == null) {
+            output = channel.alloc().ioBuffer(BUFFER_BYTES);
+        }
+        message.copyTo(output);
+    }
+
+    /** Must follow every sequence of writes. A closed channel releases the buffers. */
     void flush() {
-        OutputBatch batch = openBatch;
-        if (batch.getMaxByteCount() > 0) {
-            openBatch = spareBatches.isEmpty() ? new OutputBatch() : spareBatches.pop();
-            unwrittenBatches.add(batch);
-            connection.runCodecTask(
-                    batch.getMaxByteCount(),
-                    () -> batch.encodeMessages(maxMessageLength, channel.alloc()),
-                    this::writeEncodedBatches);
+        groupHandle = 0;
+        writer.finishMessage();
+        ByteBuf lastOutput = output;
+        if (lastOutput != null) {
+            output = null;
+            // The channel's limit counts only the written bytes, so a buffer that may have to wait must not be larger.
+            channel.writeAndFlush(lastOutput.capacity(lastOutput.writerIndex()));
         }
-    }
-
-    /** A closed channel releases the buffers. */
-    private void writeEncodedBatches() {
-        while (!unwrittenBatches.isEmpty() && unwrittenBatches.element().messages != null) {
-            OutputBatch batch = unwrittenBatches.remove();
-            channel.writeAndFlush(batch.messages);
-            batch.clear();
-            spareBatches.push(batch);
-        }
-        writeListener.run();
     }
 }

@@ -1,5 +1,8 @@
 package org.hopproof.router.bmp;
 
+import org.hopproof.core.path.Update;
+import org.hopproof.core.crypto.Sha256;
+import org.hopproof.router.session.ScannedMessage;
 import io.netty.buffer.Unpooled;
 import java.net.SocketAddress;
 import java.nio.charset.StandardCharsets;
@@ -7,13 +10,11 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.concurrent.ConcurrentHashMap;
 import org.hopproof.core.path.Asn;
 import org.hopproof.formats.bgp.ByteReader;
 import org.hopproof.formats.bgp.MalformedMessageException;
 import org.hopproof.net.SocketTuning;
 import org.hopproof.router.session.ConfiguredRouter;
-import org.hopproof.router.session.MessageBatch;
 import org.hopproof.router.session.RouterConnection;
 import org.jspecify.annotations.Nullable;
 
@@ -31,16 +32,17 @@ final class BmpSession extends RouterConnection {
     /** By the distinguisher of a VRF whose routes are verified; "" for the global instance. */
     private final Map<String, InstancePeers> peersByInstance = new HashMap<>();
 
-    /** Decoders on other threads read it. */
-    private final Map<PeerKey, MonitoredPeer> peers = new ConcurrentHashMap<>();
+    private final Map<PeerKey, MonitoredPeer> peers = new HashMap<>();
+    private final MessageHandler handler;
 
     /** Whether the Initiation message names FRR. */
     boolean isFrr;
 
     BmpSession(BmpSettings settings, ConfiguredRouter router) {
-        super(router, BmpFormat.HEADER_LENGTH, BmpFormat.MAX_MESSAGE_LENGTH);
+        super(router, BmpFormat.HEADER_LENGTH);
         this.settings = settings;
         asn = Asn.fromLong(settings.asn());
+        handler = new MessageHandler(this, getContext().loop().parser);
     }
 
     @Override
@@ -63,8 +65,33 @@ final class BmpSession extends RouterConnection {
     }
 
     @Override
-    protected MessageBatch createBatch() {
-        return new BmpBatch(this, asn, peers);
+    protected int getMessageLength(byte[] input, int offset) {
+        return (int) Sha256.INT.get(input, offset + 1);
+    }
+
+    @Override
+    protected boolean scanMessage(ByteReader message, ScannedMessage target) {
+        return handler.scanMessage(message, target);
+    }
+
+    @Override
+    protected boolean applyKnownUpdate(ScannedMessage message) {
+        return handler.applyKnownUpdate(message);
+    }
+
+    @Override
+    protected void handleMessage(ByteReader message) {
+        handler.handleMessage(message);
+    }
+
+    @Override
+    protected Update readCurrentRoute() {
+        return handler.readCurrentRoute();
+    }
+
+    @Override
+    protected boolean keepsAttributes() {
+        return false;
     }
 
     @Override
@@ -78,6 +105,11 @@ final class BmpSession extends RouterConnection {
 
     void handleTermination() {
         endSession("the router sent a termination message", Unpooled.EMPTY_BUFFER);
+    }
+
+    @Nullable
+    MonitoredPeer findPeer(PeerKey key) {
+        return peers.get(key);
     }
 
     /** Returns null if the peer exceeds the limit, which ends the session. */

@@ -3,7 +3,7 @@ package org.hopproof.router.bmp;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
-import org.hopproof.router.session.DecodedRoutes;
+import org.hopproof.core.path.Update;
 
 /**
  * The peers of one routing instance that have sent routes. A Loc-RIB repeats their routes, so one of its routes is watched
@@ -26,24 +26,24 @@ final class InstancePeers {
         peersByFirstAs.remove(firstAs, List.of());
     }
 
-    /** Returns whether a peer has the route that a Loc-RIB announces in {@code row}. */
-    boolean hasReceivedRoute(DecodedRoutes routes, int row) {
-        return hasRoute(routes.getNeighborAsn(row), routes, row) || hasRoute(ANY_FIRST_AS, routes, row);
+    /** Returns whether a peer has the route that a Loc-RIB announces, as in {@link MonitoredPeer#findEqualRoute}. */
+    boolean hasReceivedRoute(Update route, int neighborAsn, int detail) {
+        return hasRoute(neighborAsn, route, detail) || hasRoute(ANY_FIRST_AS, route, detail);
     }
 
-    private boolean hasRoute(int firstAs, DecodedRoutes routes, int row) {
+    private boolean hasRoute(int firstAs, Update route, int detail) {
         for (MonitoredPeer peer : peersByFirstAs.getOrDefault(firstAs, List.of())) {
-            if (peer.findEqualRoute(routes, row) >= 0) {
+            if (peer.findEqualRoute(route, detail) >= 0) {
                 return true;
             }
         }
         return false;
     }
 
-    /** Follows a peer's announcement in {@code row}, which a Loc-RIB may have reported first. */
-    void unwatchSelectedRoute(DecodedRoutes routes, int row) {
+    /** Follows a peer's announcement, which a Loc-RIB may have reported first. */
+    void unwatchSelectedRoute(Update route, int detail) {
         for (int position = 0; position < locRibs.size(); position++) {
-            locRibs.get(position).unwatchEqualRoute(routes, row);
+            locRibs.get(position).unwatchEqualRoute(route, detail);
         }
     }
 }

@@ -1,11 +1,9 @@
 package org.hopproof.router.bmp;
 
-import java.util.Arrays;
-import org.hopproof.core.HashSlots;
+import org.hopproof.core.path.Update;
 import org.hopproof.core.path.Asn;
 import org.hopproof.core.path.Role;
 import org.hopproof.formats.bgp.Family;
-import org.hopproof.router.session.DecodedRoutes;
 import org.hopproof.router.session.PrefixIndex;
 import org.hopproof.router.session.RouteStore;
 import org.jspecify.annotations.Nullable;
@@ -15,18 +13,13 @@ import org.jspecify.annotations.Nullable;
  * its import policy, only the former are watched, so that a leak is reported once. Runs on its session's event loop.
  */
 final class MonitoredPeer {
-    /** The flags in the kind of a row. Its detail is a hash of the path and the next hop, or the mismatching first AS. */
-    static final int POST_POLICY = 1;
+    /**
+     * The kind of an attribute set whose detail is the first AS, which is not the peer. The detail of any other is a hash of the
+     * path and the next hop.
+     */
+    static final int FIRST_AS_MISMATCH = 1;
 
-    static final int ANNOUNCED = 2;
-
-    /** An announcement without this flag replaces a route as a withdrawal does. */
-    static final int VERIFIED = 4;
-
-    static final int FIRST_AS_MISMATCH = 8;
-
-    /** The session has ADD-PATH, but the router omitted the row's identifier. */
-    static final int MISSING_PATH_ID = 16;
+    private static final RouteStore.Owner VERDICT_SINK = new RouteStore.Owner() {};
 
     final int asn;
     final boolean isLocRib;
@@ -34,8 +27,10 @@ final class MonitoredPeer {
     /** The distinguisher of the peer's VRF if its routes are not verified, and otherwise null. */
     final @Nullable String skippedInstance;
 
-    /** Decoders on other threads read it. */
-    volatile PeerState state;
+    PeerState state;
+
+    /** Each Peer Up may change how the same attributes are decoded. */
+    long peerUpCount;
 
     boolean hasSentRoutes;
 
@@ -52,9 +47,6 @@ final class MonitoredPeer {
 
     private final UnidentifiedRoutes[] unidentifiedByFamily = new UnidentifiedRoutes[Family.values().length];
 
-    /** By family and route index, the detail of the route's row. */
-    private final int[][] routeHashes = new int[Family.values().length][0];
-
     /** The set of families whose first pre-policy table has ended. */
     private int completeFamilies;
 
@@ -62,6 +54,11 @@ final class MonitoredPeer {
 
     /** The set of families that have had a pre-policy route. */
     private int prePolicyFamilies;
+
+    /** Both are about the current message. */
+    private boolean isPostPolicy;
+
+    private boolean isMismatchCounted;
 
     MonitoredPeer(
             int asn,
@@ -83,7 +80,7 @@ final class MonitoredPeer {
     }
 
     private void createRoutes(Family family) {
-        RouteStore store = new RouteStore(connection, (index, code, leaker, isFirst) -> {}, null);
+        RouteStore store = new RouteStore(connection, VERDICT_SINK);
         routesByFamily[family.ordinal()] = store;
         unidentifiedByFamily[family.ordinal()] = new UnidentifiedRoutes(store);
     }
@@ -92,138 +89,130 @@ final class MonitoredPeer {
         completeFamilies |= family.getMask();
     }
 
-    HashSlots getSlots(int ipVersion) {
-        // Family.ofIpVersion has a branch, which a table of mixed families mispredicts.
-        return routesByFamily[(ipVersion - 4) / 2].getPrefixes().getSlots();
+    RouteStore getStore(Family family) {
+        return routesByFamily[family.ordinal()];
     }
 
-    /** Applies the rows of one message. */
-    void applyRows(DecodedRoutes routes, int startRow, int endRow) {
-        if (!hasSentRoutes && startRow < endRow) {
+    /** Returns whether the store of {@code family} has the routes before or after the import policy, as given. */
+    boolean isWatched(Family family, boolean isAfterPolicy) {
+        return isAfterPolicy != family.isIn(prePolicyFamilies);
+    }
+
+    void startMessage(boolean isAfterPolicy) {
+        isPostPolicy = isAfterPolicy;
+        isMismatchCounted = false;
+    }
+
+    /** Returns whether a prefix of the current message must be applied. The first pre-policy route replaces the family's store. */
+    boolean acceptPrefix(Family family, boolean isAnnounced) {
+        if (!hasSentRoutes) {
             hasSentRoutes = true;
             boolean leadsPaths = !state.encoding().isInternal() && getRole(state) != Role.ROUTE_SERVER;
             firstAsKey = leadsPaths ? asn : InstancePeers.ANY_FIRST_AS;
             instancePeers.addPeer(this, firstAsKey);
         }
-        boolean isMismatchCounted = false;
-        for (int row = startRow; row < endRow; row++) {
-            int kind = routes.getKind(row);
-            Family family = Family.ofIpVersion(routes.getIpVersion(row));
-            if ((kind & (POST_POLICY | ANNOUNCED)) == ANNOUNCED && !family.isIn(prePolicyFamilies)) {
-                prePolicyFamilies |= family.getMask();
-                routesByFamily[family.ordinal()].close();
-                createRoutes(family);
-            }
-            if (((kind & POST_POLICY) != 0) == family.isIn(prePolicyFamilies)) {
-                continue;
-            }
-            if ((kind & FIRST_AS_MISMATCH) != 0 && !isMismatchCounted) {
-                isMismatchCounted = true;
-                connection.countFirstAsMismatch();
-                connection.logWarning(
-                        "malformed_path: a path from the peer " + Asn.format(asn) + " starts with "
-                                + Asn.format(routes.getDetail(row))
-                                + "; its routes get no verdict. If the peer is a transparent route server, add it to 'route_servers'");
-            }
-            if ((kind & VERIFIED) != 0) {
-                connection.skippedContent.recordVerifiableRoute();
-            }
-            if ((kind & MISSING_PATH_ID) == 0) {
-                applyIdentifiedRow(family, routes, row);
-            } else {
-                applyUnidentifiedRow(family, routes, row);
-            }
+        if (isAnnounced && !isPostPolicy && !family.isIn(prePolicyFamilies)) {
+            prePolicyFamilies |= family.getMask();
+            getStore(family).close();
+            createRoutes(family);
+        }
+        return isWatched(family, isPostPolicy);
+    }
+
+    /** Applies an announcement of the prefix of {@code route}, with the set {@code setId} of its family's store. */
+    void announceRoute(Update route, int pathId, boolean hasPathId, int setId) {
+        Family family = Family.ofIpVersion(route.ipVersion);
+        RouteStore store = getStore(family);
+        int detail = (int) store.getSets().getDetail(setId);
+        if (store.getSets().getKind(setId) == FIRST_AS_MISMATCH && !isMismatchCounted) {
+            reportMismatch(detail);
+        }
+        connection.skippedContent.recordVerifiableRoute();
+        if (detectMissingPathId(family, hasPathId)) {
+            unidentifiedByFamily[family.ordinal()].announceRoute(route, setId, isInFirstTable(family));
+        } else if (isLocRib && instancePeers.hasReceivedRoute(route, store.getSets().getNeighborAsn(setId), detail)) {
+            int index = store.addRoute(route, pathId);
+            store.unwatchRoute(index);
+            store.setAttributes(index, setId);
+        } else {
+            store.watchRoute(store.addRoute(route, pathId), setId);
+        }
+        if (!isLocRib) {
+            instancePeers.unwatchSelectedRoute(route, detail);
         }
     }
 
-    private void applyIdentifiedRow(Family family, DecodedRoutes routes, int row) {
-        RouteStore store = routesByFamily[family.ordinal()];
+    private void reportMismatch(int firstAsn) {
+        isMismatchCounted = true;
+        connection.countFirstAsMismatch();
+        connection.logWarning("malformed_path: a path from the peer " + Asn.format(asn) + " starts with "
+                + Asn.format(firstAsn)
+                + "; its routes get no verdict. If the peer is a transparent route server, add it to 'route_servers'");
+    }
+
+    /** {@code isAnnounced} is true for an announcement that is not verified. */
+    void withdrawRoute(Update route, int pathId, boolean hasPathId, boolean isAnnounced) {
+        Family family = Family.ofIpVersion(route.ipVersion);
         UnidentifiedRoutes unidentified = unidentifiedByFamily[family.ordinal()];
-        if ((routes.getKind(row) & VERIFIED) != 0) {
-            int index = store.addRoute(routes, row);
-            if (isLocRib && instancePeers.hasReceivedRoute(routes, row)) {
-                store.unwatchRoute(index);
-            } else {
-                store.watchRoute(index, routes, row);
+        if (detectMissingPathId(family, hasPathId)) {
+            if (!isAnnounced || !isInFirstTable(family)) {
+                unidentified.withdrawPrefix(route);
             }
-            recordRoute(family, index, routes, row);
             return;
         }
-        int index = store.findRoute(routes, row);
+        int index = getStore(family).getPrefixes().findRoute(route, pathId);
         if (index != PrefixIndex.ABSENT) {
             unidentified.removeRoute(index);
         } else if (!unidentified.isEmpty()) {
-            unidentified.countWithdrawal(routes, row);
+            unidentified.countWithdrawal(route);
         }
     }
 
-    private void applyUnidentifiedRow(Family family, DecodedRoutes routes, int row) {
-        if (!isMissingPathIdLogged) {
+    /** Returns whether the session has ADD-PATH although the router omitted the identifier, and logs that once. */
+    private boolean detectMissingPathId(Family family, boolean hasPathId) {
+        boolean isMissing = !hasPathId && family.isIn(state.encoding().addPathFamilies());
+        if (isMissing && !isMissingPathIdLogged) {
             isMissingPathIdLogged = true;
             connection.logWarning("the router omits the ADD-PATH identifiers of the peer " + Asn.format(asn)
                     + "; for a prefix with several paths, leaks may be missing or stay listed after their withdrawal");
         }
-        int kind = routes.getKind(row);
-        // FRR marks no end of the table of a peer that comes up later, nor does GoBGP after its import policy.
-        boolean isInFirstTable =
-                (kind & (POST_POLICY | ANNOUNCED)) == ANNOUNCED && !family.isIn(completeFamilies) && !connection.isFrr;
-        if ((kind & VERIFIED) != 0) {
-            recordRoute(
-                    family,
-                    unidentifiedByFamily[family.ordinal()].announceRoute(routes, row, isInFirstTable),
-                    routes,
-                    row);
-        } else if (!isInFirstTable) {
-            unidentifiedByFamily[family.ordinal()].withdrawPrefix(routes, row);
-        }
+        return isMissing;
     }
 
-    private void recordRoute(Family family, int index, DecodedRoutes routes, int row) {
-        int[] hashes = routeHashes[family.ordinal()];
-        if (index >= hashes.length) {
-            int capacity = routesByFamily[family.ordinal()].getPrefixes().getCapacity();
-            connection.addMemoryUsage((long) Integer.BYTES * (capacity - hashes.length));
-            hashes = Arrays.copyOf(hashes, capacity);
-            routeHashes[family.ordinal()] = hashes;
-        }
-        hashes[index] = routes.getDetail(row);
-        if (!isLocRib) {
-            instancePeers.unwatchSelectedRoute(routes, row);
-        }
+    /** FRR marks no end of the table of a peer that comes up later, nor does GoBGP after its import policy. */
+    private boolean isInFirstTable(Family family) {
+        return !isPostPolicy && !family.isIn(completeFamilies) && !connection.isFrr;
     }
 
-    /** Returns the index of a route with the prefix, the path and the next hop of {@code row}, or {@link PrefixIndex#ABSENT}. */
-    int findEqualRoute(DecodedRoutes routes, int row) {
-        int family = Family.ofIpVersion(routes.getIpVersion(row)).ordinal();
-        int firstIndex = routesByFamily[family].findPrefix(routes, row);
+    /** Returns the index of a route with the prefix of {@code route} whose set has {@code detail}, or {@link PrefixIndex#ABSENT}. */
+    int findEqualRoute(Update route, int detail) {
+        RouteStore store = getStore(Family.ofIpVersion(route.ipVersion));
+        int firstIndex = store.getPrefixes().findPrefix(route);
         int index = firstIndex;
-        while (index != PrefixIndex.ABSENT && routeHashes[family][index] != routes.getDetail(row)) {
-            index = routesByFamily[family].getPrefixes().getNextIndex(index);
+        while (index != PrefixIndex.ABSENT && store.getSets().getDetail(store.getSetId(index)) != detail) {
+            index = store.getPrefixes().getNextIndex(index);
             index = index == firstIndex ? PrefixIndex.ABSENT : index;
         }
         return index;
     }
 
-    void unwatchEqualRoute(DecodedRoutes routes, int row) {
-        int index = findEqualRoute(routes, row);
+    void unwatchEqualRoute(Update route, int detail) {
+        int index = findEqualRoute(route, detail);
         if (index != PrefixIndex.ABSENT) {
-            routesByFamily[Family.ofIpVersion(routes.getIpVersion(row)).ordinal()].unwatchRoute(index);
+            getStore(Family.ofIpVersion(route.ipVersion)).unwatchRoute(index);
         }
     }
 
-    /** Returns the role that the router states in {@code peerState}, or else the configured one. Thread-safe. */
+    /** Returns the role that the router states in {@code peerState}, or else the configured one. */
     Role getRole(PeerState peerState) {
         return peerState.role() == Role.UNSPECIFIED && isConfiguredRouteServer ? Role.ROUTE_SERVER : peerState.role();
     }
 
-    /** Drops the routes, and outdates the messages that were decoded for this peer. */
+    /** Drops the routes. */
     void close() {
-        state = PeerState.createInitial(this, false);
         for (RouteStore routes : routesByFamily) {
             routes.close();
         }
-        connection.addMemoryUsage(-Integer.BYTES
-                * Arrays.stream(routeHashes).mapToLong(hashes -> hashes.length).sum());
         if (hasSentRoutes) {
             instancePeers.removePeer(this, firstAsKey);
         }

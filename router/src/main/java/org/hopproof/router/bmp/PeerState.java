@@ -7,8 +7,7 @@ import org.hopproof.formats.bgp.PeeringRoles;
 import org.hopproof.formats.bgp.UpdateEncoding;
 
 /**
- * What decoding one peer's updates depends on. A change makes a new instance, so a message that was decoded ahead is
- * outdated unless its instance is still the peer's.
+ * What decoding one peer's updates depends on. Immutable.
  *
  * @param localAsn the ASN that the router has in this session, or 0 before its Peer Up
  * @param encoding the reading with 4-byte ASNs

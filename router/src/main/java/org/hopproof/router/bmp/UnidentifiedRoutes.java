@@ -2,7 +2,7 @@ package org.hopproof.router.bmp;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.BitSet;
-import org.hopproof.router.session.DecodedRoutes;
+import org.hopproof.core.path.Update;
 import org.hopproof.router.session.PrefixIndex;
 import org.hopproof.router.session.RouteStore;
 
@@ -26,24 +26,23 @@ final class UnidentifiedRoutes {
         this.store = store;
     }
 
-    /** {@code isInFirstTable} makes the route a further path of its prefix. Otherwise it replaces the others. Returns its index. */
-    int announceRoute(DecodedRoutes routes, int row, boolean isInFirstTable) {
-        IntArrayList siblings = listSiblings(routes, row);
+    /** {@code isInFirstTable} makes the route a further path of its prefix. Otherwise it replaces the others. */
+    void announceRoute(Update route, int setId, boolean isInFirstTable) {
+        IntArrayList siblings = listSiblings(route);
         int pathId = isInFirstTable ? -Math.min(siblings.size() + 1, MAX_PATH_COUNT) : -1;
-        int index = store.addRoute(routes, row, pathId);
+        int index = store.addRoute(route, pathId);
         indices.set(index);
         countedIndices.clear(index);
-        store.watchRoute(index, routes, row);
+        store.watchRoute(index, setId);
         if (!isInFirstTable) {
             siblings.rem(index);
             siblings.forEach(this::removeRoute);
         }
-        return index;
     }
 
     /** Handles a withdrawal whose identifier no route has. */
-    void countWithdrawal(DecodedRoutes routes, int row) {
-        IntArrayList siblings = listSiblings(routes, row);
+    void countWithdrawal(Update route) {
+        IntArrayList siblings = listSiblings(route);
         int[] uncounted =
                 siblings.intStream().filter(index -> !countedIndices.get(index)).toArray();
         if (uncounted.length > 1) {
@@ -54,8 +53,8 @@ final class UnidentifiedRoutes {
     }
 
     /** Handles a withdrawal without an identifier. */
-    void withdrawPrefix(DecodedRoutes routes, int row) {
-        listSiblings(routes, row).forEach(this::removeRoute);
+    void withdrawPrefix(Update route) {
+        listSiblings(route).forEach(this::removeRoute);
     }
 
     boolean isEmpty() {
@@ -69,9 +68,9 @@ final class UnidentifiedRoutes {
         store.removeRoute(index);
     }
 
-    private IntArrayList listSiblings(DecodedRoutes routes, int row) {
+    private IntArrayList listSiblings(Update route) {
         IntArrayList siblings = new IntArrayList();
-        int firstIndex = isEmpty() ? PrefixIndex.ABSENT : store.findPrefix(routes, row);
+        int firstIndex = isEmpty() ? PrefixIndex.ABSENT : store.getPrefixes().findPrefix(route);
         if (firstIndex != PrefixIndex.ABSENT) {
             int index = firstIndex;
             do {

@@ -37,6 +37,12 @@ public final class ConfiguredRouter {
         return address;
     }
 
+    int getMaxRouteCount() {
+        return ListenerSettings.getMaxRouteCount(settings);
+    }
+
+    void recordMemoryLimit() {}
+
     String describeSession() {
         return describeSession(protocol, NetUtil.toAddressString(address));
     }

@@ -1,7 +1,6 @@
 package org.hopproof.router.session;
 
-import java.util.Objects;
-import org.hopproof.core.HashSlots;
+import java.util.function.LongConsumer;
 import org.hopproof.core.crypto.SecretHash;
 import org.hopproof.core.path.Update;
 
@@ -12,48 +11,50 @@ import org.hopproof.core.path.Update;
  * <p>One thread changes it. Another may call {@link #readPrefix} for an index that was handed to it and is not yet freed.
  */
 public final class PrefixIndex {
-    public static final int ABSENT = HashSlots.ABSENT;
-    public static final int MAX_CAPACITY = 1 << 27;
+    public static final int ABSENT = SegmentedSlots.ABSENT;
+    public static final int MAX_CAPACITY = 1 << SegmentedSlots.INDEX_BIT_COUNT;
 
-    /*
-     * An entry has two words. The key has the first 56 bits of the address above a code for the family and the length. The
-     * link has the path identifier above the next index. The routes of one prefix form a circular list, and the free entries
-     * a linear one. A prefix's slot has the index of one of its routes.
-     */
-    private static final int ENTRY_LENGTH = 2;
-    private static final int LINK = 1;
     private static final int MAX_KEY_PREFIX_LENGTH = 56;
 
     /** The code of an IPv6 prefix is its length plus this, and that of an IPv4 prefix is its length. */
     private static final int FIRST_IPV6_CODE = 64;
 
-    private static final int LONG_ADDRESSES_PER_PAGE = 64;
-    private static final int INITIAL_CAPACITY = 16;
-
-    /** The memory of one unit of capacity: an entry, a long address at most, and three slots at most. */
-    static final int BYTES_PER_ROUTE = (ENTRY_LENGTH + 2 + 3) * Long.BYTES;
-
-    private final PagedLongArray entries = new PagedLongArray();
-    private final HashSlots slots = new HashSlots();
-    private final Update removedPrefix = new Update();
+    /** The first 56 bits of the address above a code for the family and the length. A free index has the next free one. */
+    private final PagedLongArray keys;
 
     /** The two words of each address that the key cannot hold. Few pages exist, since such prefixes are not routed globally. */
-    private final PagedArray<long[]> longAddresses = new PagedArray<>();
+    private final PagedLongArray longAddresses;
 
-    private int capacity;
+    /** The routes of one prefix form a circular list. An element is the next index XOR its own, so 0 for a single route. */
+    private final PagedIntArray links;
+
+    private final PagedIntArray pathIds;
+
+    /** A prefix's slot has the index of one of its routes. */
+    private final SegmentedSlots slots;
+
+    /** By code, whether a prefix has ever had it. */
+    private final boolean[] isCodeUsed = new boolean[FIRST_IPV6_CODE + 129];
+
     private int indexLimit;
     private int firstFreeIndex = ABSENT;
     private int size;
 
-    PrefixIndex() {}
+    PrefixIndex(LongConsumer memoryCounter) {
+        keys = new PagedLongArray(memoryCounter);
+        longAddresses = new PagedLongArray(memoryCounter);
+        links = new PagedIntArray(memoryCounter);
+        pathIds = new PagedIntArray(memoryCounter);
+        slots = new SegmentedSlots(this::hashEntry, memoryCounter);
+    }
 
     int getSize() {
         return size;
     }
 
-    /** Returns the length that an array needs for every index. */
-    public int getCapacity() {
-        return capacity;
+    /** Returns a bound that all indices are below. */
+    public int getIndexLimit() {
+        return indexLimit;
     }
 
     /** Returns the index of {@code route}'s prefix with that path identifier, or {@link #ABSENT}. */
@@ -64,39 +65,40 @@ public final class PrefixIndex {
 
     /** Returns the index of any route of {@code route}'s prefix, or {@link #ABSENT}. */
     public int findPrefix(Update route) {
-        return slots.getIndex(findPosition(route, hashPrefix(route)));
+        return isCodeUsed[getCode(route)] ? findPrefix(route, hashPrefix(route)) : ABSENT;
     }
 
-    /** Returns the slots, for {@link HashSlots#prefetchSlot} only. */
-    public HashSlots getSlots() {
-        return slots;
-    }
-
-    /** Returns the index of the route, which is added if it is new. {@code hash} is from {@link #hashPrefix}. */
-    int addRoute(Update route, int hash, int pathId) {
-        if (firstFreeIndex == ABSENT && indexLimit == getCapacity()) {
-            growCapacity();
+    private int findPrefix(Update route, long hash) {
+        int index = slots.findFirst(hash);
+        while (index != ABSENT && !hasPrefix(index, route)) {
+            index = slots.findNext();
         }
-        slots.ensureCapacity(size + 1);
-        int position = findPosition(route, hash);
-        int sibling = slots.getIndex(position);
+        return index;
+    }
+
+    /** As {@link SegmentedSlots#prefetchSlot}. {@code hash} is from {@link #hashPrefix}. */
+    int prefetchSlot(long hash) {
+        return slots.prefetchSlot(hash);
+    }
+
+    /** Returns the index of the route, which is added if it is new. */
+    int addRoute(Update route, int pathId) {
+        long hash = hashPrefix(route);
+        int sibling = findPrefix(route, hash);
         int index = sibling == ABSENT ? ABSENT : findPathId(sibling, pathId);
         if (index != ABSENT) {
             return index;
         }
-        index = firstFreeIndex;
-        if (index == ABSENT) {
-            index = indexLimit++;
-        } else {
-            firstFreeIndex = getNextIndex(index);
-        }
-        entries.set(ENTRY_LENGTH * index, packKey(route));
+        index = allocateIndex();
+        keys.set(index, packKey(route));
+        isCodeUsed[getCode(route)] = true;
         if (route.prefixLength > MAX_KEY_PREFIX_LENGTH) {
-            storeLongAddress(index, route);
+            longAddresses.set(2 * index, route.prefixHigh);
+            longAddresses.set(2 * index + 1, route.prefixLow);
         }
-        entries.set(ENTRY_LENGTH * index + LINK, (long) pathId << 32 | index);
+        pathIds.set(index, pathId);
         if (sibling == ABSENT) {
-            slots.setSlot(position, hash, index);
+            slots.addSlot(hash, index);
         } else {
             setNextIndex(index, getNextIndex(sibling));
             setNextIndex(sibling, index);
@@ -105,63 +107,61 @@ public final class PrefixIndex {
         return index;
     }
 
+    private int allocateIndex() {
+        int index = firstFreeIndex;
+        if (index != ABSENT) {
+            firstFreeIndex = (int) keys.get(index);
+            return index;
+        }
+        if (indexLimit == MAX_CAPACITY) {
+            throw new IllegalStateException("a session cannot hold more than " + MAX_CAPACITY + " routes");
+        }
+        return indexLimit++;
+    }
+
     /** Lookups no longer find the route, but its prefix stays readable until {@link #freeIndex}. */
     void removeRoute(int index) {
-        readPrefix(index, removedPrefix);
-        int hash = hashPrefix(removedPrefix);
-        int position = findPosition(removedPrefix, hash);
+        int slotIndex = slots.findFirst(hashEntry(index));
         int previous = index;
         while (getNextIndex(previous) != index) {
             previous = getNextIndex(previous);
         }
+        while (slotIndex != ABSENT && !hasSamePrefix(slotIndex, index)) {
+            slotIndex = slots.findNext();
+        }
         if (previous == index) {
-            slots.clearSlot(position);
+            slots.removeSlot();
         } else {
             setNextIndex(previous, getNextIndex(index));
-            slots.setSlot(position, hash, previous);
+            setNextIndex(index, index);
+            slots.replaceIndex(previous);
         }
         size--;
     }
 
     /** Allows the reuse of a removed route's index. */
     void freeIndex(int index) {
-        setNextIndex(index, firstFreeIndex);
+        keys.set(index, firstFreeIndex);
         firstFreeIndex = index;
     }
 
     /** Returns the next route of the same prefix. The list is circular. */
     public int getNextIndex(int index) {
-        return (int) entries.get(ENTRY_LENGTH * index + LINK);
+        return links.get(index) ^ index;
     }
 
     public int getPathId(int index) {
-        return (int) (entries.get(ENTRY_LENGTH * index + LINK) >> 32);
+        return pathIds.get(index);
     }
 
     /** Sets the prefix of {@code target} to that of the route at {@code index}. */
     public void readPrefix(int index, Update target) {
-        long key = entries.get(ENTRY_LENGTH * index);
+        long key = keys.getShared(index);
         int code = (int) key & 0xFF;
         target.ipVersion = code < FIRST_IPV6_CODE ? 4 : 6;
         target.prefixLength = code < FIRST_IPV6_CODE ? code : code - FIRST_IPV6_CODE;
-        boolean isLong = target.prefixLength > MAX_KEY_PREFIX_LENGTH;
-        target.prefixHigh = isLong ? getLongAddressWord(index, 0) : key & ~0xFFL;
-        target.prefixLow = isLong ? getLongAddressWord(index, 1) : 0;
-    }
-
-    private void storeLongAddress(int index, Update route) {
-        long[] page = longAddresses.get(index / LONG_ADDRESSES_PER_PAGE);
-        if (page == null) {
-            page = new long[2 * LONG_ADDRESSES_PER_PAGE];
-            longAddresses.set(index / LONG_ADDRESSES_PER_PAGE, page);
-        }
-        page[2 * (index % LONG_ADDRESSES_PER_PAGE)] = route.prefixHigh;
-        page[2 * (index % LONG_ADDRESSES_PER_PAGE) + 1] = route.prefixLow;
-    }
-
-    private long getLongAddressWord(int index, int wordIndex) {
-        long[] page = Objects.requireNonNull(longAddresses.get(index / LONG_ADDRESSES_PER_PAGE));
-        return page[2 * (index % LONG_ADDRESSES_PER_PAGE) + wordIndex];
+        target.prefixHigh = isLong(key) ? longAddresses.getShared(2 * index) : key & ~0xFFL;
+        target.prefixLow = isLong(key) ? longAddresses.getShared(2 * index + 1) : 0;
     }
 
     private int findPathId(int firstIndex, int pathId) {
@@ -175,41 +175,49 @@ public final class PrefixIndex {
         return index;
     }
 
-    /** Returns the position of the prefix's slot, or of the empty slot that ends its probe sequence. */
-    private int findPosition(Update route, int hash) {
-        for (int position = slots.findPosition(hash, hash); ; position = slots.findPosition(hash, position + 1)) {
-            int index = slots.getIndex(position);
-            if (index == ABSENT || hasPrefix(index, route)) {
-                return position;
-            }
-        }
+    private boolean hasPrefix(int index, Update route) {
+        return hasPrefix(index, packKey(route), route.prefixHigh, route.prefixLow);
     }
 
-    private boolean hasPrefix(int index, Update route) {
-        return entries.get(ENTRY_LENGTH * index) == packKey(route)
-                && (route.prefixLength <= MAX_KEY_PREFIX_LENGTH
-                        || (getLongAddressWord(index, 0) == route.prefixHigh
-                                && getLongAddressWord(index, 1) == route.prefixLow));
+    private boolean hasSamePrefix(int index, int otherIndex) {
+        return hasPrefix(
+                index, keys.get(otherIndex), longAddresses.get(2 * otherIndex), longAddresses.get(2 * otherIndex + 1));
+    }
+
+    private boolean hasPrefix(int index, long key, long high, long low) {
+        return keys.get(index) == key
+                && (!isLong(key) || (longAddresses.get(2 * index) == high && longAddresses.get(2 * index + 1) == low));
     }
 
     private void setNextIndex(int index, int nextIndex) {
-        entries.set(ENTRY_LENGTH * index + LINK, (long) getPathId(index) << 32 | Integer.toUnsignedLong(nextIndex));
+        links.set(index, nextIndex ^ index);
+    }
+
+    private static int getCode(Update route) {
+        return route.prefixLength + (route.ipVersion == 4 ? 0 : FIRST_IPV6_CODE);
     }
 
     private static long packKey(Update route) {
-        return (route.prefixHigh & ~0xFFL) | (route.prefixLength + (route.ipVersion == 4 ? 0 : FIRST_IPV6_CODE));
+        return (route.prefixHigh & ~0xFFL) | getCode(route);
     }
 
-    static int hashPrefix(Update route) {
-        long hash = SecretHash.addWord(0, packKey(route));
-        if (route.prefixLength > MAX_KEY_PREFIX_LENGTH) {
-            hash = SecretHash.addWord(SecretHash.addWord(hash, route.prefixHigh), route.prefixLow);
-        }
-        return (int) SecretHash.finishHash(hash);
+    private static boolean isLong(long key) {
+        return (key & 0xFF) > FIRST_IPV6_CODE + MAX_KEY_PREFIX_LENGTH;
     }
 
-    private void growCapacity() {
-        capacity += Math.max(INITIAL_CAPACITY, capacity / 4);
-        entries.growTo(ENTRY_LENGTH * capacity);
+    private long hashEntry(int index) {
+        long key = keys.get(index);
+        return isLong(key)
+                ? hashLongPrefix(key, longAddresses.get(2 * index), longAddresses.get(2 * index + 1))
+                : SecretHash.hashLong(key);
+    }
+
+    static long hashPrefix(Update route) {
+        long key = packKey(route);
+        return isLong(key) ? hashLongPrefix(key, route.prefixHigh, route.prefixLow) : SecretHash.hashLong(key);
+    }
+
+    private static long hashLongPrefix(long key, long high, long low) {
+        return SecretHash.finishHash(SecretHash.addWord(SecretHash.addWord(SecretHash.addWord(0, key), high), low));
     }
 }

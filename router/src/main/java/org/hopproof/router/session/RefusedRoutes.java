@@ -22,7 +22,7 @@ final class RefusedRoutes {
         return contentsById.isEmpty();
     }
 
-    /** Returns false if there is no memory for {@code content}, which is from {@link DecodedRoutes#copyContent}. */
+    /** Returns false if there is no memory for {@code content}, which has its {@link VerifiedFields}. */
     boolean tryAddRoute(int routeId, int[] content) {
         boolean hasRoom = memory.tryReserveRefusedRouteBytes(getByteCount(content));
         if (hasRoom) {
@@ -44,7 +44,7 @@ final class RefusedRoutes {
     /** Overwrites {@code route} with the first route, moves that to the end, and returns its id. */
     int rotateFirstRoute(Update route) {
         int routeId = contentsById.firstIntKey();
-        DecodedRoutes.readContent(contentsById.getAndMoveToLast(routeId), 0, route);
+        VerifiedFields.readFields(contentsById.getAndMoveToLast(routeId), 0, route);
         return routeId;
     }
 

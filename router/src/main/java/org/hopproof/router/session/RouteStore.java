@@ -1,14 +1,16 @@
 package org.hopproof.router.session;
 
-import java.util.Arrays;
-import java.util.function.IntFunction;
+import static org.hopproof.router.session.AttributeSets.ABSENT;
+
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import org.hopproof.core.path.Update;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The routes of one BGP session or one BMP peer, by their {@link PrefixIndex} indices. It spreads them over the
- * verifier's partitions by path, so that routes with one path share one evaluation. It counts its routes, their memory
- * and those without a first verdict against the limits of its connection.
+ * The routes of one BGP session or one BMP peer, by their {@link PrefixIndex} indices, each with one of the {@link
+ * AttributeSets}. It spreads them over the verifier's partitions by path, so that routes with one path share one
+ * evaluation. Once a route has a verdict it is the template of its set: the verifier gets a further route as a reference to
+ * it. The store counts its routes, their memory and those without a first verdict against the limits of its connection.
  *
  * <p>It has the only copy of each prefix. The verifier reads it for a leak, from its own threads, so an index is not
  * reused until every partition that watched the route has applied its withdrawal.
@@ -16,155 +18,238 @@ import org.jspecify.annotations.Nullable;
  * <p>Runs on the connection's event loop only.
  */
 public final class RouteStore {
-    /** Receives first verdicts and changes alike, never during a call to the store. */
-    @FunctionalInterface
-    public interface Listener {
-        /** {@code code} is a {@link RouteVerdict}, and {@code leaker} is from {@link RouteVerdict#findLeaker}. */
-        void onVerdict(int index, byte code, int leaker, boolean isFirst);
+    /** The protocol's side of a store. */
+    public interface Owner {
+        /**
+         * Receives first verdicts and changes alike, never during a call to the store. {@code code} is a {@link
+         * RouteVerdict}, and {@code leaker} is from {@link RouteVerdict#findLeaker}.
+         */
+        default void onVerdict(int index, byte code, int leaker, boolean isFirst) {}
+
+        /** Precedes the removal of a set whose last reference has ended. */
+        default void onSetRemoval(int setId) {}
+
+        /** Returns a route as it was verified, in an object that the next call reuses; null if the owner does not keep it. */
+        default @Nullable Update readVerifiedRoute(int index) {
+            return null;
+        }
     }
 
     /** An upper estimate for an empty store and its owner. */
     private static final int FIXED_BYTES = 2048;
 
-    /** A route's words. The hash is 0 while the route is not watched, and also selects its partition. */
-    private static final int CONTENT_HASH = 0;
+    /** A route's word has its set's id plus 1 in the upper half, and in the lower half its state above its route id. */
+    private static final int STATE_SHIFT = 29;
 
-    /** The neighbor's ASN in the upper half, and the route's id in its partition, which also has its role. */
-    private static final int ROUTE_ID = 1;
+    private static final int UNWATCHED = 0;
+    private static final int DECIDED = 1;
 
-    private static final int ENTRY_LENGTH = 2;
-    private static final int BYTES_PER_ROUTE =
-            PrefixIndex.BYTES_PER_ROUTE + ENTRY_LENGTH * Long.BYTES + Integer.BYTES + 1;
+    /** The route awaits its first verdict, on a path that the verifier already has. */
+    private static final int PENDING = 2;
 
-    /** Reads the path and the communities of a watched route by its index; null if the owner does not keep them. */
-    final @Nullable IntFunction<Update> contentReader;
+    private static final int PENDING_ON_NEW_PATH = 3;
 
-    private final PrefixIndex prefixes = new PrefixIndex();
+    /** In {@link #withdrawalCounts}, marks a route that is no longer in {@link #prefixes}. */
+    private static final int REMOVED = Integer.MIN_VALUE;
+
+    final Owner owner;
+
+    /** Identifies this store among those of its connection. */
+    final int number;
+
     private final RouterConnection connection;
-    private final Listener listener;
-    private final Update prefix = new Update();
-    private final PagedLongArray entries = new PagedLongArray();
+    private final PrefixIndex prefixes = new PrefixIndex(this::addMemoryUsage);
+    private final PagedLongArray words = new PagedLongArray(this::addMemoryUsage);
+    private final AttributeSets sets;
 
-    /** 0 for a route that has its first verdict. */
-    private byte[] pendingWeights = {};
+    /** The set with which the verifier watches a route, where {@link #setAttributes} has changed the verified fields since. */
+    private final Int2IntOpenHashMap watchedSetIds = new Int2IntOpenHashMap(0);
 
-    /** One for the route while it is in {@link #prefixes}, and one for each route id that a partition may still hold. */
-    private int[] referenceCounts = {};
+    /** By index, the number of withdrawals that a partition has not applied yet. */
+    private final Int2IntOpenHashMap withdrawalCounts = new Int2IntOpenHashMap(0);
 
-    private long lastContentHash;
+    /** The route ids that the partitions may hold. */
+    private int routeIdCount;
 
-    public RouteStore(RouterConnection connection, Listener listener, @Nullable IntFunction<Update> contentReader) {
-        this.contentReader = contentReader;
+    private long usedBytes;
+    private boolean isClosed;
+
+    public RouteStore(RouterConnection connection, Owner owner) {
         this.connection = connection;
-        this.listener = listener;
-        connection.addMemoryUsage(FIXED_BYTES);
+        this.owner = owner;
+        sets = new AttributeSets(owner::onSetRemoval, this::addMemoryUsage);
+        number = connection.stores.addStore(this);
+        addMemoryUsage(FIXED_BYTES);
+    }
+
+    private void addMemoryUsage(long byteCount) {
+        usedBytes += byteCount;
+        connection.addMemoryUsage(byteCount);
     }
 
     public PrefixIndex getPrefixes() {
         return prefixes;
     }
 
-    /** Returns the index of the route of {@code row}, or {@link PrefixIndex#ABSENT}. */
-    public int findRoute(DecodedRoutes routes, int row) {
-        return prefixes.findRoute(routes.readPrefix(row, prefix), routes.getPathId(row));
+    public AttributeSets getSets() {
+        return sets;
     }
 
-    /** Returns the index of any route with the prefix of {@code row}, or {@link PrefixIndex#ABSENT}. */
-    public int findPrefix(DecodedRoutes routes, int row) {
-        return prefixes.findPrefix(routes.readPrefix(row, prefix));
-    }
-
-    /** Returns the index of the route of {@code row}, which is added if it is new. */
-    public int addRoute(DecodedRoutes routes, int row) {
-        return addRoute(routes, row, routes.getPathId(row));
-    }
-
-    /** Returns the index of the route with the prefix of {@code row} and {@code pathId}, which is added if it is new. */
-    public int addRoute(DecodedRoutes routes, int row, int pathId) {
+    /** Returns the index of the route with the prefix of {@code route} and {@code pathId}, which is added if it is new. */
+    public int addRoute(Update route, int pathId) {
         int oldSize = prefixes.getSize();
-        int index = prefixes.addRoute(routes.readPrefix(row, prefix), routes.getPrefixHash(row), pathId);
-        if (index == pendingWeights.length) {
-            int capacity = prefixes.getCapacity();
-            connection.addMemoryUsage((long) (capacity - index) * BYTES_PER_ROUTE);
-            entries.growTo(ENTRY_LENGTH * capacity);
-            pendingWeights = Arrays.copyOf(pendingWeights, capacity);
-            referenceCounts = Arrays.copyOf(referenceCounts, capacity);
-        }
-        if (prefixes.getSize() > oldSize) {
-            connection.routeCount++;
-            referenceCounts[index] = 1;
-        }
+        int index = prefixes.addRoute(route, pathId);
+        connection.routeCount += prefixes.getSize() - oldSize;
         return index;
     }
 
-    /**
-     * Verifies and watches the route of {@code row}, replacing the path at {@code index}. Routers report unchanged routes again,
-     * which get no second verdict and thus no second leak event.
-     */
-    public void watchRoute(int index, DecodedRoutes routes, int row) {
-        long contentHash = routes.getContentHash(row);
-        int offset = ENTRY_LENGTH * index;
-        if (contentHash == entries.get(offset + CONTENT_HASH)) {
+    /** Returns {@link AttributeSets#ABSENT} for a route without attributes, and for a free index. */
+    public int getSetId(int index) {
+        return (int) (words.get(index) >> Integer.SIZE) - 1;
+    }
+
+    /** Replaces the attributes of a route, or removes them. A watched route stays watched with its earlier path. */
+    public void setAttributes(int index, int setId) {
+        int oldSetId = getSetId(index);
+        if (setId == oldSetId) {
             return;
         }
-        unwatchRoute(index);
-        entries.set(offset + CONTENT_HASH, contentHash);
-        int neighborAsn = routes.getNeighborAsn(row);
-        connection.neighbors.addRoute(neighborAsn, routes.getRole(row));
-        PartitionSession partition = connection.getPartition(contentHash);
-        entries.set(offset + ROUTE_ID, (long) neighborAsn << 32 | partition.announceRoute(this, index, routes, row));
-        referenceCounts[index]++;
-        setPendingWeight(index, contentHash == lastContentHash ? 1 : RouterConnection.NEW_PATH_WEIGHT);
-        lastContentHash = contentHash;
+        long word = words.get(index);
+        words.set(index, (long) (setId + 1) << Integer.SIZE | (word & 0xFFFF_FFFFL));
+        if (setId != ABSENT) {
+            sets.addReference(setId);
+        }
+        if (getState(word) != UNWATCHED && !watchedSetIds.containsKey(index)) {
+            if (setId == ABSENT || sets.getFieldHash(setId) != sets.getFieldHash(oldSetId)) {
+                watchedSetIds.put(index, oldSetId);
+                return;
+            }
+            clearTemplate(oldSetId, getRouteId(word));
+        }
+        if (oldSetId != ABSENT) {
+            sets.removeReference(oldSetId);
+        }
+    }
+
+    /**
+     * Gives a route the attributes of the connection's current message, and verifies and watches it. Routers report unchanged
+     * routes again, which get no second verdict and thus no second leak event.
+     */
+    public void watchRoute(int index, int setId) {
+        long fieldHash = sets.getFieldHash(setId);
+        if (getState(words.get(index)) != UNWATCHED) {
+            if (sets.getFieldHash(getWatchedSetId(index)) == fieldHash) {
+                setAttributes(index, setId);
+                return;
+            }
+            unwatchRoute(index);
+        }
+        setAttributes(index, setId);
+        connection.neighbors.addRoute(sets.getNeighborAsn(setId), sets.getRole(setId));
+        PartitionSession partition = connection.getPartition(fieldHash);
+        int routeId = partition.allocateRouteId(this, index, sets.getRole(setId));
+        routeIdCount++;
+        boolean isNewPath = partition.announceRoute(routeId, sets.getTemplateRouteId(setId), fieldHash);
+        setState(index, isNewPath ? PENDING_ON_NEW_PATH : PENDING, routeId);
     }
 
     public boolean isPending(int index) {
-        return pendingWeights[index] != 0;
+        return getState(words.get(index)) >= PENDING;
     }
 
     /** Ends the verdicts for {@code index}, which stays reserved until {@link #removeRoute}. */
     public void unwatchRoute(int index) {
-        int offset = ENTRY_LENGTH * index;
-        if (entries.get(offset + CONTENT_HASH) != 0) {
-            PartitionSession partition = connection.getPartition(entries.get(offset + CONTENT_HASH));
-            long word = entries.get(offset + ROUTE_ID);
-            connection.neighbors.removeRoute((int) (word >>> 32), partition.getRole((int) word));
-            partition.withdrawRoute((int) word);
-            entries.set(offset + CONTENT_HASH, 0);
-            setPendingWeight(index, (byte) 0);
+        long word = words.get(index);
+        if (getState(word) == UNWATCHED) {
+            return;
+        }
+        int setId = getWatchedSetId(index);
+        connection.neighbors.removeRoute(sets.getNeighborAsn(setId), sets.getRole(setId));
+        connection.getPartition(sets.getFieldHash(setId)).withdrawRoute(getRouteId(word));
+        clearTemplate(setId, getRouteId(word));
+        setState(index, UNWATCHED, 0);
+        if (!isClosed) {
+            withdrawalCounts.addTo(index, 1);
+        }
+        if (watchedSetIds.containsKey(index)) {
+            sets.removeReference(watchedSetIds.remove(index));
         }
     }
 
     public void removeRoute(int index) {
         unwatchRoute(index);
+        setAttributes(index, ABSENT);
         prefixes.removeRoute(index);
         connection.routeCount--;
-        releaseReference(index);
-    }
-
-    void releaseReference(int index) {
-        if (--referenceCounts[index] == 0) {
+        if (withdrawalCounts.containsKey(index)) {
+            withdrawalCounts.addTo(index, REMOVED);
+        } else {
             prefixes.freeIndex(index);
         }
     }
 
-    void handleVerdict(int index, byte code, int leaker) {
-        boolean isFirst = isPending(index);
-        setPendingWeight(index, (byte) 0);
-        listener.onVerdict(index, code, leaker, isFirst);
+    /** Follows a partition's confirmation that it no longer reads the prefix for one route id. */
+    void onWithdrawalApplied(int index) {
+        routeIdCount--;
+        if (isClosed) {
+            releaseNumberIfUnused();
+        } else if ((withdrawalCounts.addTo(index, -1) & ~REMOVED) == 1 && withdrawalCounts.remove(index) == REMOVED) {
+            prefixes.freeIndex(index);
+        }
     }
 
-    private void setPendingWeight(int index, byte weight) {
-        connection.pendingWeight += weight - pendingWeights[index];
-        pendingWeights[index] = weight;
+    void handleVerdict(int index, int routeId, byte code, int leaker) {
+        int state = getState(words.get(index));
+        setState(index, DECIDED, routeId);
+        // With these two codes, the verifier may not watch the route.
+        if (state == PENDING_ON_NEW_PATH && code != RouteVerdict.MALFORMED && code != RouteVerdict.NOT_EVALUATED) {
+            sets.setTemplateRouteId(getWatchedSetId(index), routeId);
+        }
+        owner.onVerdict(index, code, leaker, state != DECIDED);
+    }
+
+    private int getWatchedSetId(int index) {
+        return watchedSetIds.isEmpty() ? getSetId(index) : watchedSetIds.getOrDefault(index, getSetId(index));
+    }
+
+    private void clearTemplate(int setId, int routeId) {
+        if (sets.getTemplateRouteId(setId) == routeId) {
+            sets.setTemplateRouteId(setId, ABSENT);
+        }
+    }
+
+    private void setState(int index, int state, int routeId) {
+        long word = words.get(index);
+        connection.pendingWeight += getWeight(state) - getWeight(getState(word));
+        words.set(index, (word & ~0xFFFF_FFFFL) | (long) state << STATE_SHIFT | routeId);
+    }
+
+    private static int getWeight(int state) {
+        return state == PENDING_ON_NEW_PATH ? RouterLoop.NEW_PATH_WEIGHT : state == PENDING ? 1 : 0;
+    }
+
+    private static int getState(long word) {
+        return (int) word >>> STATE_SHIFT;
+    }
+
+    private static int getRouteId(long word) {
+        return (int) word & ((1 << STATE_SHIFT) - 1);
     }
 
     /** Drops all routes while the connection continues. The instance must not be used afterwards. */
     public void close() {
-        for (int index = 0; index < pendingWeights.length; index++) {
+        isClosed = true;
+        for (int index = 0; index < prefixes.getIndexLimit(); index++) {
             unwatchRoute(index);
         }
         connection.routeCount -= prefixes.getSize();
-        connection.addMemoryUsage(-FIXED_BYTES - (long) pendingWeights.length * BYTES_PER_ROUTE);
+        addMemoryUsage(-usedBytes);
+        releaseNumberIfUnused();
+    }
+
+    private void releaseNumberIfUnused() {
+        if (routeIdCount == 0) {
+            connection.stores.removeStore(number);
+        }
     }
 }

@@ -1,6 +1,5 @@
 package org.hopproof.router.session;
 
-import java.util.Arrays;
 import org.hopproof.core.path.Role;
 import org.hopproof.core.verdict.Reason;
 import org.hopproof.core.verdict.Result;
@@ -51,11 +50,14 @@ public final class RouteVerdict {
 
     /** Returns the AS that leaked or poisoned the route of {@code result}, as its incident does, or 0 if none did or several did. */
     public static int findLeaker(Result result, Role role) {
-        int[] leakers = Arrays.stream(VerdictRules.findLeakHops(result, role))
-                .map(leakHop -> ResultText.findLeaker(result, leakHop))
-                .distinct()
-                .toArray();
-        return leakers.length == 1 ? leakers[0] : 0;
+        int[] leakHops = VerdictRules.findLeakHops(result, role);
+        int leaker = leakHops.length == 0 ? 0 : ResultText.findLeaker(result, leakHops[0]);
+        for (int position = 1; position < leakHops.length; position++) {
+            if (ResultText.findLeaker(result, leakHops[position]) != leaker) {
+                return 0;
+            }
+        }
+        return leaker;
     }
 
     /** Returns whether the shipped router configurations reject a route with {@code code}. */

@@ -1,47 +1,53 @@
 package org.hopproof.router.session;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
-import io.netty.channel.FixedRecvByteBufAllocator;
+import io.netty.channel.DefaultMaxMessagesRecvByteBufAllocator;
 import io.netty.channel.WriteBufferWaterMark;
 import io.netty.handler.timeout.IdleStateEvent;
 import io.netty.handler.timeout.IdleStateHandler;
+import it.unimi.dsi.fastutil.bytes.ByteArrays;
 import java.io.IOException;
-import java.lang.ref.WeakReference;
-import java.net.SocketAddress;
-import java.util.ArrayDeque;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The socket's side of a {@link RouterConnection}. It makes a {@link MessageBatch} of each read, starts its decoding, and
- * passes the batches and the channel's events to the connection in order. It stops reading while too many batches are
- * in use, so that TCP slows a fast router.
- *
- * <p>Its state belongs to the {@link RouterContext#socketLoop}. The connection may call it from its own loop.
+ * The socket's side of a {@link RouterConnection}. It reads as much as the {@link RouterLoop} grants, passes that to the
+ * connection in the loop's buffer, and keeps only an incomplete message. Runs on that loop.
  */
 final class RouterChannelHandler extends ChannelInboundHandlerAdapter {
-    private static final WriteBufferWaterMark WRITE_BUFFER = new WriteBufferWaterMark(1 << 19, 1 << 20);
+    private static final WriteBufferWaterMark WRITE_BUFFER = new WriteBufferWaterMark(1 << 17, 1 << 18);
 
     private final RouterConnection connection;
-    private final RouterContext routerContext;
-    private final int readSize;
-
-    /** Weak, so that an idle connection holds no buffers. */
-    private final ArrayDeque<WeakReference<MessageBatch>> spareBatches = new ArrayDeque<>();
-
-    /** Takes the next read. It has no whole message. */
-    private @Nullable MessageBatch openBatch;
-
+    private final RouterLoop loop;
     private @Nullable Channel channel;
-    private int usedBatchCount;
 
-    RouterChannelHandler(RouterConnection connection, RouterContext routerContext, int readSize) {
+    /** The start of a message. Its header, if that is whole, has been checked. */
+    private byte[] remainder = ByteArrays.EMPTY_ARRAY;
+
+    private int remainderLength;
+    private boolean hasBacklog;
+    private boolean isReading = true;
+
+    RouterChannelHandler(RouterConnection connection, RouterLoop loop) {
         this.connection = connection;
-        this.routerContext = routerContext;
-        this.readSize = readSize;
+        this.loop = loop;
+    }
+
+    /** Makes one read for each poll, of the size that the loop grants at that time. */
+    private final class FairReadAllocator extends DefaultMaxMessagesRecvByteBufAllocator {
+        @Override
+        public ExtendedHandle newHandle() {
+            return new MaxMessageHandle() {
+                @Override
+                public int guess() {
+                    return loop.getReadSize();
+                }
+            };
+        }
     }
 
     Channel getChannel() {
@@ -51,97 +57,90 @@ final class RouterChannelHandler extends ChannelInboundHandlerAdapter {
     @Override
     public void channelActive(ChannelHandlerContext context) {
         channel = context.channel();
-        channel.config().setRecvByteBufAllocator(new FixedRecvByteBufAllocator(readSize).maxMessagesPerRead(1));
+        channel.config().setRecvByteBufAllocator(new FairReadAllocator());
         channel.config().setWriteBufferWaterMark(WRITE_BUFFER);
-        SocketAddress localAddress = channel.localAddress();
-        connection.executeInSession(() -> connection.startSession(localAddress));
+        connection.startSession(channel.localAddress());
     }
 
     @Override
     public void channelRead(ChannelHandlerContext context, Object received) {
         ByteBuf bytes = (ByteBuf) received;
-        MessageBatch batch = openBatch == null ? connection.createBatch() : openBatch;
-        openBatch = batch;
-        boolean hadHeader = batch.getLength() >= connection.headerLength;
         try {
-            batch.appendBytes(bytes, connection.headerLength);
+            if (!connection.isClosed()) {
+                setBacklog(!bytes.isWritable());
+                readInput(bytes);
+            }
         } finally {
             bytes.release();
         }
-        // A header is checked without waiting for the rest of its message.
-        if (batch.getMessageCount() > 0 || (!hadHeader && batch.getLength() >= connection.headerLength)) {
-            openBatch = takeSpareBatch();
-            openBatch.continueFrom(batch);
-            usedBatchCount++;
-            connection.executeInSession(() -> connection.enqueueBatch(batch));
-            connection.runCodecTask(batch.getLength(), batch::decodeMessages, () -> connection.onBatchDecoded(batch));
+    }
+
+    private void readInput(ByteBuf bytes) {
+        int length = remainderLength + bytes.readableBytes();
+        if (remainderLength >= connection.headerLength && length < connection.getMessageLength(remainder, 0)) {
+            setRemainder(ByteArrays.grow(remainder, length, remainderLength));
+            bytes.readBytes(remainder, remainderLength, bytes.readableBytes());
+            remainderLength = length;
+            return;
         }
-        updateAutoRead();
+        byte[] input = loop.getInputBuffer(length);
+        System.arraycopy(remainder, 0, input, 0, remainderLength);
+        bytes.readBytes(input, remainderLength, bytes.readableBytes());
+        int appliedLength = connection.applyInput(input, length);
+        remainderLength = length - appliedLength;
+        setRemainder(ByteArrays.copy(input, appliedLength, remainderLength));
     }
 
-    private MessageBatch takeSpareBatch() {
-        while (!spareBatches.isEmpty()) {
-            MessageBatch batch = spareBatches.pop().get();
-            if (batch != null) {
-                return batch;
-            }
+    private void setRemainder(byte[] newRemainder) {
+        connection.addMemoryUsage(newRemainder.length - remainder.length);
+        remainder = newRemainder;
+    }
+
+    private void setBacklog(boolean isFullRead) {
+        loop.changeBacklogCount(Boolean.compare(isFullRead, hasBacklog));
+        hasBacklog = isFullRead;
+    }
+
+    void setReading(boolean mayRead) {
+        if (mayRead != isReading) {
+            isReading = mayRead;
+            getChannel().config().setAutoRead(mayRead);
         }
-        return connection.createBatch();
-    }
-
-    void recycleBatch(MessageBatch batch) {
-        RouterContext.executeTask(routerContext.socketLoop(), () -> {
-            usedBatchCount--;
-            spareBatches.push(new WeakReference<>(batch));
-            updateAutoRead();
-        });
-    }
-
-    /** A longer incomplete message has a malformed header, which ends the session once its batch is applied. */
-    private void updateAutoRead() {
-        getChannel()
-                .config()
-                .setAutoRead(usedBatchCount < RouterConnection.MAX_BATCH_COUNT
-                        && Objects.requireNonNull(openBatch).getLength() < connection.maxMessageLength);
     }
 
     void setIdleTimeouts(int readSeconds, int writeSeconds) {
-        RouterContext.executeTask(routerContext.socketLoop(), () -> {
-            if (getChannel().pipeline().get(IdleStateHandler.class) != null) {
-                getChannel().pipeline().remove(IdleStateHandler.class);
-            }
-            if (getChannel().isActive()) {
-                getChannel().pipeline().addFirst(new IdleStateHandler(readSeconds, writeSeconds, 0));
-            }
-        });
+        if (getChannel().pipeline().get(IdleStateHandler.class) != null) {
+            getChannel().pipeline().remove(IdleStateHandler.class);
+        }
+        if (getChannel().isActive()) {
+            getChannel().pipeline().addFirst(new IdleStateHandler(readSeconds, writeSeconds, 0));
+        }
     }
 
     @Override
     public void userEventTriggered(ChannelHandlerContext context, Object event) {
-        if (event instanceof IdleStateEvent idle) {
-            connection.executeInSession(() -> connection.onIdle(idle.state()));
+        if (event instanceof IdleStateEvent idle && !connection.isClosed()) {
+            connection.onIdle(idle.state());
         }
     }
 
     @Override
     public void channelWritabilityChanged(ChannelHandlerContext context) {
-        connection.executeInSession(connection::scheduleBurstEnd);
+        connection.scheduleBurstEnd();
     }
 
     @Override
     public void channelInactive(ChannelHandlerContext context) {
-        connection.executeInSession(() -> connection.endInput("the connection ended"));
+        setBacklog(false);
+        connection.endSession("the connection ended", Unpooled.EMPTY_BUFFER);
     }
 
     @Override
     public void exceptionCaught(ChannelHandlerContext context, Throwable failure) {
-        connection.executeInSession(() -> {
-            if (failure instanceof IOException) {
-                connection.endInput(String.valueOf(failure.getMessage()));
-            } else {
-                connection.handleFailure(failure);
-            }
-        });
-        context.close();
+        if (failure instanceof IOException) {
+            connection.endSession(String.valueOf(failure.getMessage()), Unpooled.EMPTY_BUFFER);
+        } else {
+            connection.handleFailure(failure);
+        }
     }
 }

@@ -7,72 +7,54 @@ import io.netty.channel.ChannelHandler;
 import io.netty.channel.EventLoop;
 import io.netty.handler.timeout.IdleState;
 import java.net.SocketAddress;
-import java.util.ArrayDeque;
 import java.util.List;
-import java.util.concurrent.Executor;
+import org.hopproof.core.path.Update;
 import org.hopproof.formats.bgp.ByteReader;
 import org.hopproof.formats.bgp.MalformedMessageException;
 import org.hopproof.verifier.VerifierClient;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A router's BGP or BMP connection, which applies the {@link MessageBatch batches} of its socket in order. It pauses while
- * too many routes await their first verdict, so that the verifier never has to refuse its routes, and it ends a session
- * that exceeds a limit.
+ * A router's BGP or BMP connection, which applies its messages as they are read. It pauses while too many routes await their
+ * first verdict, so that the verifier never has to refuse its routes, and it ends a session that exceeds a limit.
  *
- * <p>Runs on the {@link RouterContext#tableLoop}, unless a method says otherwise.
+ * <p>Runs on its {@link RouterLoop}, unless a method says otherwise.
  */
 public abstract class RouterConnection {
-    /** Batches wait at this many routes a partition without a first verdict. The routes of one batch can exceed it. */
-    public static final int MAX_PENDING_ROUTES = 65_536;
-
-    /** The window grows with this many partitions. Beyond that, routes queue so long that some miss their deadline. */
-    private static final int MAX_WINDOW_PARTITION_COUNT = 3;
-
-    /** A route whose path differs from its predecessor's may need questions, and counts as this many routes. */
-    public static final byte NEW_PATH_WEIGHT = 32;
-
-    /** Reading stops at this many batches that the verifier has not taken yet. */
-    public static final int MAX_BATCH_COUNT = 16;
-
     /** One loop feeds all partitions of a connection, so more of them would mainly make the batches smaller. */
     private static final int MAX_PARTITION_COUNT = 8;
 
-    /** The bytes a partition that one turn of the event loop reads, which bounds the delay to other connections. */
-    private static final int READ_SIZE = 1 << 16;
+    /** An allowance for the objects and the buffers of a connection without routes. */
+    private static final int FIXED_BYTES = 1 << 14;
 
-    /** An allowance for the open batch and the unsent output. Batches in use are counted by their size. */
-    private static final int BUFFER_BYTES = 1 << 20;
+    /** So many words that a partition has not applied yet weigh as much as a route that awaits its verdict. */
+    private static final int WORDS_PER_WEIGHT = 8;
 
     private final ConfiguredRouter router;
     private final PartitionSession[] partitions;
-    private final int maxRouteCount;
     private final RouterChannelHandler channelHandler;
-    private final ArrayDeque<MessageBatch> unappliedBatches = new ArrayDeque<>();
-
-    /** Why the input has ended. The session ends once the batches before that point are applied. */
-    private @Nullable String inputEndCause;
-
     private boolean isApplying;
     private boolean isEstablished;
     private boolean isClosed;
     private boolean isBurstEndScheduled;
-    private long usedBytes = BUFFER_BYTES;
+    private long usedBytes = FIXED_BYTES;
     private long reportedBytes;
+    private long attributeBytes;
+    private long reportedAttributeBytes;
+    private int reportedWeight;
 
     /** Maintained by this connection's stores and partitions. */
     final NeighborCounts neighbors = new NeighborCounts();
 
+    final RouteStores stores = new RouteStores();
     final int headerLength;
-    final int maxMessageLength;
     int pendingWeight;
+    int unappliedWordCount;
     int routeCount;
 
-    protected RouterConnection(ConfiguredRouter router, int headerLength, int maxMessageLength) {
+    protected RouterConnection(ConfiguredRouter router, int headerLength) {
         this.router = router;
         this.headerLength = headerLength;
-        this.maxMessageLength = maxMessageLength;
-        maxRouteCount = ListenerSettings.getMaxRouteCount(router.settings);
         VerifierClient client = router.context.verifier().createClient(router.describeSession());
         List<EventLoop> eventLoops = router.context.verifier().getEventLoops();
         partitions = new PartitionSession[Math.min(eventLoops.size(), MAX_PARTITION_COUNT)];
@@ -81,7 +63,7 @@ public abstract class RouterConnection {
             EventLoop eventLoop = eventLoops.get(Math.floorMod(firstLoopIndex + index, eventLoops.size()));
             partitions[index] = new PartitionSession(this, client, eventLoop);
         }
-        channelHandler = new RouterChannelHandler(this, router.context, READ_SIZE * partitions.length);
+        channelHandler = new RouterChannelHandler(this, router.context.loop());
     }
 
     protected abstract void onSessionStart(SocketAddress localAddress);
@@ -89,8 +71,26 @@ public abstract class RouterConnection {
     /** Throws {@link MalformedMessageException} unless a message with {@code header} may follow those applied so far. */
     protected abstract void checkHeader(ByteReader header);
 
-    /** Called on the socket's loop. */
-    protected abstract MessageBatch createBatch();
+    /** Returns the unchecked length, header included, that the header at {@code offset} of {@code input} states. */
+    protected abstract int getMessageLength(byte[] input, int offset);
+
+    /**
+     * Fills {@code target} and returns true if {@code message} has a valid header and only announces routes. It must have no
+     * effect, and a message for which it returns true must not change its result for another.
+     */
+    protected abstract boolean scanMessage(ByteReader message, ScannedMessage target);
+
+    /** Applies a scanned message and returns true, if its attributes are known. Otherwise it has no effect. */
+    protected abstract boolean applyKnownUpdate(ScannedMessage message);
+
+    /** Decodes and applies a message. A {@link MalformedMessageException} ends the session. */
+    protected abstract void handleMessage(ByteReader message);
+
+    /** Returns the {@link VerifiedFields} of the message that is being applied. */
+    protected abstract Update readCurrentRoute();
+
+    /** Returns whether its stores have {@link RouteStore.Owner#readVerifiedRoute}. Thread-safe. */
+    protected abstract boolean keepsAttributes();
 
     /** Reports that a timeout of {@link #setIdleTimeouts} has passed. */
     protected void onIdle(IdleState idleState) {}
@@ -139,8 +139,8 @@ public abstract class RouterConnection {
         return router.context;
     }
 
-    final PartitionSession getPartition(long contentHash) {
-        return partitions[(int) (((contentHash >>> 32) * partitions.length) >>> 32)];
+    final PartitionSession getPartition(long fieldHash) {
+        return partitions[(int) (((fieldHash >>> 32) * partitions.length) >>> 32)];
     }
 
     final boolean isClosed() {
@@ -151,9 +151,14 @@ public abstract class RouterConnection {
         return pendingWeight > 0;
     }
 
-    /** Counts memory against the {@link RouterMemory} bound, which is checked after each batch. */
+    /** Counts memory against the {@link RouterMemory} bound, which is checked after each read. */
     public final void addMemoryUsage(long byteCount) {
         usedBytes += byteCount;
+    }
+
+    /** As {@link #addMemoryUsage}, for attributes outside the heap. */
+    public final void addAttributeUsage(long byteCount) {
+        attributeBytes += byteCount;
     }
 
     public final void logWarning(String warning) {
@@ -177,10 +182,11 @@ public abstract class RouterConnection {
             return;
         }
         isClosed = true;
-        unappliedBatches.clear();
         getContext().log().info("{}: closed: {}", router.describeSession(), cause);
         router.removeConnection(this, isEstablished);
         getContext().memory().addUsage(-reportedBytes);
+        getContext().memory().addAttributeUsage(-reportedAttributeBytes);
+        getContext().loop().changeWeight(reportedWeight, 0);
         for (PartitionSession partition : partitions) {
             partition.close();
         }
@@ -189,39 +195,15 @@ public abstract class RouterConnection {
         onSessionEnd();
     }
 
-    /** Runs {@code task} on the table loop unless the session has ended by then. A failure ends it. Thread-safe. */
+    /** Runs {@code task} on the connection's loop unless the session has ended by then. A failure ends it. Thread-safe. */
     final void executeInSession(Runnable task) {
-        executeOnTableLoop(() -> {
-            if (!isClosed) {
-                task.run();
-            }
-        });
-    }
-
-    private void executeOnTableLoop(Runnable task) {
-        RouterContext.executeTask(getContext().tableLoop(), () -> {
+        RouterContext.executeTask(getContext().getEventLoop(), () -> {
             try {
-                task.run();
+                if (!isClosed) {
+                    task.run();
+                }
             } catch (RuntimeException | Error e) {
                 handleFailure(e);
-            }
-        });
-    }
-
-    /**
-     * Runs {@code task}, which decodes or encodes about {@code byteCount} bytes, and then {@code completion} on the table
-     * loop, even if the session has ended. A failure ends it. Thread-safe.
-     */
-    public final void runCodecTask(int byteCount, Runnable task, Runnable completion) {
-        Executor executor = byteCount < RouterContext.MIN_OFFLOADED_BYTES
-                ? Runnable::run
-                : getContext().codecExecutor();
-        RouterContext.executeTask(executor, () -> {
-            try {
-                task.run();
-                executeOnTableLoop(completion);
-            } catch (RuntimeException | Error e) {
-                executeInSession(() -> handleFailure(e));
             }
         });
     }
@@ -231,50 +213,27 @@ public abstract class RouterConnection {
         onSessionStart(localAddress);
     }
 
-    final void enqueueBatch(MessageBatch batch) {
-        unappliedBatches.add(batch);
-    }
-
-    final void onBatchDecoded(MessageBatch batch) {
-        batch.isDecoded = true;
-        batch.referenceCount = 1;
-        batch.countedBytes = batch.getByteCount();
-        usedBytes += batch.countedBytes;
-        scheduleBurstEnd();
-    }
-
-    final void releaseBatch(MessageBatch batch) {
-        if (--batch.referenceCount == 0) {
-            usedBytes -= batch.countedBytes;
-            channelHandler.recycleBatch(batch);
-        }
-    }
-
-    private void applyDecodedBatches() {
-        while (!unappliedBatches.isEmpty()
-                && unappliedBatches.element().isDecoded
-                && (isWindowOpen() || inputEndCause != null)) {
-            MessageBatch batch = unappliedBatches.remove();
-            batch.applyMessages(this);
-            if (isClosed) {
-                return;
+    /** Applies the whole messages among the first {@code length} of {@code bytes}, and returns the length of those. */
+    final int applyInput(byte[] bytes, int length) {
+        long arrivalNanos = System.nanoTime();
+        int appliedLength = length;
+        isApplying = true;
+        try {
+            appliedLength = getContext().loop().dispatcher.applyMessages(this, bytes, length);
+            for (int index = 0; index < partitions.length && !isClosed; index++) {
+                partitions[index].sendChanges(arrivalNanos);
             }
-            for (PartitionSession partition : partitions) {
-                partition.sendChanges(batch);
-            }
-            releaseBatch(batch);
-            checkMemoryLimit();
+        } catch (MalformedMessageException e) {
+            onMalformedStream("malformed message: " + e.getMessage());
+        } finally {
+            isApplying = false;
         }
-        if (unappliedBatches.isEmpty() && inputEndCause != null) {
-            endSession(inputEndCause, Unpooled.EMPTY_BUFFER);
-        }
-    }
-
-    private boolean isWindowOpen() {
-        return pendingWeight < MAX_PENDING_ROUTES * Math.min(partitions.length, MAX_WINDOW_PARTITION_COUNT);
+        finishBurst();
+        return appliedLength;
     }
 
     final void checkRouteLimit() {
+        int maxRouteCount = router.getMaxRouteCount();
         if (routeCount > maxRouteCount) {
             onRouteLimit("the router sent more than max_routes = " + maxRouteCount + " routes");
         }
@@ -282,12 +241,17 @@ public abstract class RouterConnection {
 
     private void checkMemoryLimit() {
         long growthBytes = usedBytes + neighbors.getByteCount() - reportedBytes;
+        long attributeGrowthBytes = attributeBytes - reportedAttributeBytes;
         reportedBytes += growthBytes;
+        reportedAttributeBytes = attributeBytes;
         RouterMemory memory = getContext().memory();
-        if (!memory.addUsage(growthBytes)) {
-            String cause = "the routers of this host exceed their memory limit of " + (memory.getLimitBytes() >> 20)
+        boolean fitsHeap = growthBytes == 0 || memory.addUsage(growthBytes);
+        boolean fitsAttributes = attributeGrowthBytes == 0 || memory.addAttributeUsage(attributeGrowthBytes);
+        if (!fitsHeap || !fitsAttributes) {
+            String cause = "the routers of this host have reached their memory limit at " + (memory.getUsedBytes() >> 20)
                     + " MiB; give the node a larger heap";
             logWarning(cause);
+            router.recordMemoryLimit();
             onResourceLimit(cause);
         }
     }
@@ -298,32 +262,27 @@ public abstract class RouterConnection {
             isBurstEndScheduled = true;
             executeInSession(() -> {
                 isBurstEndScheduled = false;
-                if (!isApplying) {
-                    finishBurst();
-                }
+                finishBurst();
             });
         }
     }
 
     private void finishBurst() {
-        isApplying = true;
-        try {
-            applyDecodedBatches();
-            if (!isClosed) {
-                onBurstEnd();
-            }
-        } catch (MalformedMessageException e) {
-            onMalformedStream("malformed message: " + e.getMessage());
-        } finally {
-            isApplying = false;
+        if (!isClosed && !isApplying) {
+            onBurstEnd();
+        }
+        if (!isClosed && !isApplying) {
+            int weight = pendingWeight + unappliedWordCount / WORDS_PER_WEIGHT;
+            getContext().loop().changeWeight(reportedWeight, weight);
+            reportedWeight = weight;
+            channelHandler.setReading(getContext().loop().mayRead(weight));
+            checkMemoryLimit();
         }
     }
 
-    final void endInput(String cause) {
-        if (inputEndCause == null) {
-            inputEndCause = cause;
-        }
-        scheduleBurstEnd();
+    /** Ends the session for a reason outside its messages. */
+    protected void resetSession(String cause) {
+        endSession(cause, Unpooled.EMPTY_BUFFER);
     }
 
     final void handleFailure(Throwable failure) {

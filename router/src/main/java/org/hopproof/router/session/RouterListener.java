@@ -29,7 +29,7 @@ public final class RouterListener implements AutoCloseable {
             InetAddress address = NetUtil.createInetAddressFromIpAddressString(router);
             routers.put(address, new ConfiguredRouter(protocol, address, settings, context));
         }
-        channels = new DefaultChannelGroup(context.socketLoop(), true);
+        channels = new DefaultChannelGroup(context.getEventLoop(), true);
         warnings = new WarningLog(context.log());
     }
 
@@ -46,7 +46,7 @@ public final class RouterListener implements AutoCloseable {
         try {
             for (Address address : configured == null ? defaultAddresses : configured) {
                 Channel server = Transport.listen(
-                        context.socketLoop(), address, channel -> listener.admitRouter(channel, connectionFactory));
+                        context.getEventLoop(), address, channel -> listener.admitRouter(channel, connectionFactory));
                 listener.channels.add(server);
                 listener.addresses.add(Address.of((InetSocketAddress) server.localAddress()));
             }

@@ -5,14 +5,18 @@ import org.hopproof.verifier.cache.HeapBudget;
 
 /** The bound on the memory that all BGP and BMP connections of a host hold together. Thread-safe. */
 public final class RouterMemory {
-    private static final double HEAP_SHARE = 0.25;
+    private static final double HEAP_SHARE = 0.45;
+
+    /** The bound on the attributes, which are outside the heap, as a multiple of {@link #limitBytes}. */
+    private static final double ATTRIBUTE_SHARE = 1.25;
 
     /** The bound on all {@link RefusedRoutes}, as a share of {@link #limitBytes} and in addition to it. */
-    private static final double REFUSED_ROUTE_SHARE = 0.125;
+    private static final double REFUSED_ROUTE_SHARE = 0.07;
 
     private final long limitBytes;
     private final HeapBudget heap;
     private final AtomicLong usedBytes = new AtomicLong();
+    private final AtomicLong attributeBytes = new AtomicLong();
     private final AtomicLong refusedRouteBytes = new AtomicLong();
 
     public RouterMemory(long limitBytes) {
@@ -39,6 +43,11 @@ public final class RouterMemory {
         return (usedBytes.addAndGet(byteCount) <= limitBytes && !heap.isReserveExhausted()) || byteCount <= 0;
     }
 
+    /** As {@link #addUsage}, for memory outside the heap. */
+    boolean addAttributeUsage(long byteCount) {
+        return attributeBytes.addAndGet(byteCount) <= ATTRIBUTE_SHARE * limitBytes || byteCount <= 0;
+    }
+
     /** Returns false, and reserves nothing, if {@code byteCount} does not fit. This bound closes no session. */
     boolean tryReserveRefusedRouteBytes(long byteCount) {
         if (refusedRouteBytes.addAndGet(byteCount) <= REFUSED_ROUTE_SHARE * limitBytes) {
@@ -52,12 +61,9 @@ public final class RouterMemory {
         refusedRouteBytes.addAndGet(-byteCount);
     }
 
+    /** Returns the sum inside and outside the heap. */
     public long getUsedBytes() {
-        return usedBytes.get();
+        return usedBytes.get() + attributeBytes.get();
     }
 
-    /** Returns the limit in force, which is lower while the host's other tables are large. */
-    long getLimitBytes() {
-        return heap.isReserveExhausted() ? Math.min(limitBytes, usedBytes.get()) : limitBytes;
-    }
 }

@@ -1,5 +1,6 @@
 package org.hopproof.router.bgp;
 
+import org.hopproof.router.session.RouterLoop;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.hopproof.formats.bgp.TestMessages.*;
 
@@ -22,7 +23,6 @@ import org.hopproof.router.enforcement.Exemption;
 import org.hopproof.router.enforcement.Mode;
 import org.hopproof.router.enforcement.RejectedRoute.Action;
 import org.hopproof.router.session.ManualVerifier;
-import org.hopproof.router.session.RouterConnection;
 import org.hopproof.router.session.RouterStatus;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -267,30 +267,67 @@ class BgpSessionTest extends BgpSessionTestBase {
     @Test
     void stopsReadingWhileTooManyRoutesAwaitAVerdict() {
         TestRouter router = establish(ALL, ALL);
-        router.send(encodeTable(
-                verifier.getEventLoops().size() * RouterConnection.MAX_PENDING_ROUTES / RouterConnection.NEW_PATH_WEIGHT
-                        - 1,
-                ""));
-        router.send(ROUTE);
-        int windowSize = verifier.announcements.size();
-        assertThat(verifier.getWatchedRoutes()).contains("192.0.2.0/24 64501 64500");
-        for (int count = 0; count < RouterConnection.MAX_BATCH_COUNT; count++) {
-            assertThat(router.channel.config().isAutoRead()).isTrue();
-            router.send(encodeRoute(100 + count, encodePath(7)));
-        }
-        assertThat(router.channel.config().isAutoRead()).isFalse();
-        assertThat(verifier.announcements).hasSize(windowSize);
-        verifier.deferredTasks = new ArrayList<>();
-        reportVerdicts();
-        List<Runnable> tasks = verifier.deferredTasks;
-        verifier.deferredTasks = null;
-        tasks.forEach(Runnable::run);
+        router.send(encodeTable(getWindowPathCount() - 1, ""));
         assertThat(router.channel.config().isAutoRead()).isTrue();
-        assertThat(verifier.announcements).hasSize(windowSize + RouterConnection.MAX_BATCH_COUNT);
+        router.send(ROUTE);
+        assertThat(router.channel.config().isAutoRead()).isFalse();
+        reportVerdicts();
+        assertThat(router.channel.config().isAutoRead()).isTrue();
+    }
+
+    private int getWindowPathCount() {
+        return verifier.getEventLoops().size() * RouterLoop.WINDOW_WEIGHT / RouterLoop.NEW_PATH_WEIGHT;
     }
 
     @Test
-    void returnsTheLatestRouteOfEachPrefixWhenBatchesFinishOutOfOrder() {
+    void stopsReadingWhileTheVerifierLagsBehindAFlappingRoute() {
+        TestRouter router = establish(ALL, ALL);
+        List<Runnable> tasks = new ArrayList<>();
+        verifier.deferredTasks = tasks;
+        String flap = (ROUTE + encodeRoute(5, encodePath(7))).repeat(1000);
+        for (int count = 0; count < 200 && router.channel.config().isAutoRead(); count++) {
+            router.send(flap);
+        }
+        assertThat(router.channel.config().isAutoRead()).isFalse();
+        verifier.deferredTasks = null;
+        tasks.forEach(Runnable::run);
+        assertThat(router.channel.config().isAutoRead()).isTrue();
+    }
+
+    @Test
+    void routersShareOneWindowInWhichASmallOneIsStillRead() {
+        List<TestRouter> routers = IntStream.range(0, 3)
+                .mapToObj(number -> new TestRouter(new BgpSession(settings, configuredRouter, createState())))
+                .toList();
+        routers.forEach(router -> router.send(encodeOpen(createOpen(ASN, ALL, ALL)) + KEEPALIVE));
+
+        routers.get(0).send(encodeTable(getWindowPathCount() * 3 / 5, ""));
+        routers.get(1).send(encodeTable(getWindowPathCount() * 3 / 5, ""));
+        routers.get(2).send(ROUTE + LEAK);
+        routers.get(0).send(ROUTE);
+
+        assertThat(routers).map(router -> router.channel.config().isAutoRead()).containsExactly(false, false, true);
+        reportVerdicts();
+        assertThat(routers).allMatch(router -> router.channel.config().isAutoRead());
+    }
+
+    @Test
+    void announcesARouteWithKnownAttributesByItsTemplateUntilThatIsWithdrawn() {
+        TestRouter router = establish(ALL, ALL);
+        String attributes = encodePath(64501, 64500);
+        exchange(router, ROUTE);
+        exchange(router, encodeRoute(6, attributes));
+        assertThat(verifier.alikeCount).isEqualTo(1);
+
+        exchange(router, encodeWithdrawal(5) + encodeRoute(7, attributes));
+        assertThat(verifier.alikeCount).isEqualTo(1);
+        exchange(router, encodeRoute(8, attributes));
+        assertThat(verifier.alikeCount).isEqualTo(2);
+        assertThat(verifier.getWatchedRoutes()).hasSize(3).containsOnly("192.0.2.0/24 64501 64500");
+    }
+
+    @Test
+    void returnsTheLatestRouteOfEachPrefixWhereverTheReadsEnd() {
         TestRouter candidates = establish(ALL, 0);
         TestRouter verdicts = establish(0, ALL);
         Random random = new Random(1);
@@ -318,10 +355,9 @@ class BgpSessionTest extends BgpSessionTestBase {
                                     : "7 %d [1, 2, %d, 64510, 7908, 1]".formatted(origin, community));
                 }
             }
-            verifier.sendInRandomReads(candidates.channel, decodeHex(stream.toString()), random);
+            ManualVerifier.sendInRandomReads(candidates.channel, decodeHex(stream.toString()), random);
             reportVerdicts();
             if (round % 3 == 2) {
-                verifier.runCodecTasks(random, 0);
                 for (String line : verdicts.receiveMessages()) {
                     String[] fields = line.substring(1).split(" ", 3);
                     returnedRoutes.compute(

@@ -1,5 +1,6 @@
 package org.hopproof.router.bmp;
 
+import org.hopproof.core.verdict.Verdict;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.hopproof.formats.bgp.TestMessages.*;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
@@ -41,7 +42,7 @@ class BmpSessionTest {
     private static final int CUSTOMER = 64502;
     private static final int POST_POLICY = 0x40;
     private static final int LARGE_TABLE_SIZE = 8000;
-    private static final long SMALL_MEMORY_BYTES = 2 << 20;
+    private static final long SMALL_MEMORY_BYTES = 3 << 20;
     private static final String ROUTE = encodeUpdate("", encodePath(64501, 64500), PREFIX);
 
     private final ManualVerifier verifier = new ManualVerifier();
@@ -331,7 +332,7 @@ class BmpSessionTest {
     }
 
     @Test
-    void decodingAheadAndOutOfOrderEqualsDecodingOneMessageAtATime() {
+    void scanningGroupsAndUsingTemplatesEqualsDecodingOneMessageAtATime() {
         Random random = new Random(1);
         BmpSessionTest sequential = new BmpSessionTest();
         for (int round = 0; round < 20; round++) {
@@ -339,27 +340,18 @@ class BmpSessionTest {
                     .limit(600)
                     .toList();
             messages.forEach(sequential::send);
-            verifier.sendInRandomReads(channel, decodeHex(String.join("", messages)), random);
+            ManualVerifier.sendInRandomReads(channel, decodeHex(String.join("", messages)), random);
             assertThat(verifier.getWatchedRoutes()).isNotEmpty().isEqualTo(sequential.verifier.getWatchedRoutes());
             assertThat(describeAnnouncements()).containsExactlyInAnyOrderElementsOf(sequential.describeAnnouncements());
+            verifier.reportVerdicts(Verdict.VALID);
             verifier.announcements.clear();
             sequential.verifier.announcements.clear();
         }
+        assertThat(verifier.alikeCount).isPositive();
+        assertThat(sequential.verifier.alikeCount).isZero();
         assertThat(router.getStatus().firstAsMismatchCount())
                 .isPositive()
                 .isEqualTo(sequential.router.getStatus().firstAsMismatchCount());
-    }
-
-    @Test
-    void appliesTheMessagesThatAreStillBeingDecodedWhenTheConnectionEnds() {
-        verifier.codecTasks = new ArrayList<>();
-        send(encodePeerMessage(0, 0, 64501, ROUTE).repeat(100));
-        channel.close();
-        assertThat(verifier.announcements).isEmpty();
-        verifier.runCodecTasks(new Random(1), 0);
-        assertThat(verifier.announcements).hasSize(1);
-        assertThat(verifier.getWatchedRoutes()).isEmpty();
-        assertThat(router.getStatus().isEstablished()).isFalse();
     }
 
     /** The capture also holds labeled and VPN routes, two internal routes, statistics and three peer-down messages. */

@@ -1,5 +1,7 @@
 package org.hopproof.router.session;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.netty.buffer.Unpooled;
 import io.netty.channel.DefaultEventLoop;
 import io.netty.channel.EventLoop;
@@ -45,8 +47,8 @@ public final class ManualVerifier implements Verifier {
     /** While set, the routes for the verifier and its verdicts for the router are collected here and not run. */
     public @Nullable List<Runnable> deferredTasks;
 
-    /** While set, the tasks of the codec threads are collected here and not run. */
-    public @Nullable List<Runnable> codecTasks;
+    /** The number of {@link #announcements} that only named another route. */
+    public int alikeCount;
 
     /** Past this many routes of all sessions, an announcement is refused as by the real verifier. */
     public int maxWatchedRouteCount = Integer.MAX_VALUE;
@@ -78,39 +80,25 @@ public final class ManualVerifier implements Verifier {
         }
     }
 
+    public RouterContext createContext(RouterMemory memory) {
+        return RouterContext.create(this, routerLoop, memory, log);
+    }
+
     public ConfiguredRouter createRouter(ListenerSettings settings, RouterMemory memory) {
         return new ConfiguredRouter(
                 "BGP",
                 InetAddress.getLoopbackAddress(),
                 settings,
-                new RouterContext(this, routerLoop, routerLoop, this::executeCodecTask, memory, log));
+                createContext(memory));
     }
 
-    private void executeCodecTask(Runnable task) {
-        if (codecTasks == null) {
-            task.run();
-        } else {
-            codecTasks.add(task);
-        }
-    }
-
-    /** Runs the collected {@link #codecTasks} in a random order, until {@code remainingCount} are left. */
-    public void runCodecTasks(Random random, int remainingCount) {
-        while (codecTasks.size() > remainingCount) {
-            codecTasks.remove(random.nextInt(codecTasks.size())).run();
-        }
-    }
-
-    /** Sends {@code stream} in reads of random lengths, which are decoded late and out of order. */
-    public void sendInRandomReads(EmbeddedChannel channel, byte[] stream, Random random) {
-        codecTasks = codecTasks == null ? new ArrayList<>() : codecTasks;
+    /** Sends {@code stream} in reads of random lengths. */
+    public static void sendInRandomReads(EmbeddedChannel channel, byte[] stream, Random random) {
         for (int offset = 0; offset < stream.length; ) {
-            int length = Math.min(stream.length - offset, 1 + random.nextInt(3 * RouterContext.MIN_OFFLOADED_BYTES));
+            int length = Math.min(stream.length - offset, 1 + random.nextInt(random.nextBoolean() ? 20 : 12_000));
             channel.writeInbound(Unpooled.wrappedBuffer(stream, offset, length));
             offset += length;
-            runCodecTasks(random, random.nextInt(8));
         }
-        runCodecTasks(random, 0);
     }
 
     @Override
@@ -141,6 +129,15 @@ public final class ManualVerifier implements Verifier {
             }
             routes.put(routeId, update.copy());
             announcements.add(readRoute(routeId).copy());
+        }
+
+        @Override
+        public boolean announceAlike(long routeId, long watchedRouteId) {
+            assertThat(routes).doesNotContainKey(routeId).containsKey(watchedRouteId);
+            routes.put(routeId, routes.get(watchedRouteId).copy());
+            announcements.add(readRoute(routeId).copy());
+            alikeCount++;
+            return true;
         }
 
         /** Like the real verifier, it reads the prefix from the router's store at each use. */

@@ -18,7 +18,7 @@ class PrefixIndexTest {
     @Test
     void agreesWithAMapUnderRandomAdditionsAndRemovals() {
         Random random = new Random(1);
-        PrefixIndex table = new PrefixIndex();
+        PrefixIndex table = new PrefixIndex(byteCount -> {});
         Map<String, Integer> expectedIndices = new HashMap<>();
         Update route = new Update();
         Update stored = new Update();
@@ -34,7 +34,7 @@ class PrefixIndexTest {
             int index = table.findRoute(route, pathId);
             assertThat(index).isEqualTo(expectedIndices.getOrDefault(key, PrefixIndex.ABSENT));
             if (index == PrefixIndex.ABSENT) {
-                expectedIndices.put(key, table.addRoute(route, PrefixIndex.hashPrefix(route), pathId));
+                expectedIndices.put(key, table.addRoute(route, pathId));
             } else {
                 table.readPrefix(index, stored);
                 assertThat(PrefixText.format(stored) + " " + table.getPathId(index))
@@ -55,7 +55,7 @@ class PrefixIndexTest {
             peakSize = Math.max(peakSize, expectedIndices.size());
         }
         assertThat(table.getSize()).isEqualTo(expectedIndices.size());
-        assertThat(expectedIndices.values()).doesNotHaveDuplicates().allMatch(index -> index < table.getCapacity());
-        assertThat(table.getCapacity()).isLessThanOrEqualTo(2 * peakSize);
+        assertThat(expectedIndices.values()).doesNotHaveDuplicates().allMatch(index -> index < table.getIndexLimit());
+        assertThat(table.getIndexLimit()).isEqualTo(peakSize);
     }
 }

@@ -1,9 +1,12 @@
 package org.hopproof.router.bmp;
 
-import java.util.Map;
-import org.hopproof.core.HashSlots;
+import java.util.Arrays;
+import org.hopproof.formats.bgp.PrefixList;
+import org.hopproof.formats.bgp.UpdateScanner;
+import org.hopproof.router.session.AttributeSets;
+import org.hopproof.router.session.ScannedMessage;
+import org.jspecify.annotations.Nullable;
 import org.hopproof.core.crypto.SecretHash;
-import org.hopproof.core.crypto.Sha256;
 import org.hopproof.core.path.Asn;
 import org.hopproof.core.path.Role;
 import org.hopproof.core.path.Update;
@@ -16,23 +19,30 @@ import org.hopproof.formats.bgp.OpenMessage;
 import org.hopproof.formats.bgp.PathIdDetector;
 import org.hopproof.formats.bgp.RouteDecoder;
 import org.hopproof.formats.bgp.UpdateParser;
-import org.hopproof.router.session.MessageBatch;
 
-/** Decodes the messages of a BMP session, and applies them to its {@link MonitoredPeer peers}. */
-final class BmpBatch extends MessageBatch {
+/** Applies the messages of a BMP session to its {@link MonitoredPeer peers}, and decodes only attributes that are new. */
+final class MessageHandler {
     private static final int TIMESTAMP_LENGTH = 8;
 
+    /** In place of the kind of an attribute set. */
+    private static final int UNVERIFIED = -1;
+
+    /** The flags of a message that needs {@link #handleMessage} whatever its attributes are. */
+    private static final int UNSCANNED_FLAGS = BmpFormat.ADJ_RIB_OUT_FLAG | BmpFormat.TWO_BYTE_ASN_FLAG;
+
     private final BmpSession session;
-    private final int ownAsn;
-    private final Map<PeerKey, MonitoredPeer> peers;
-    private final UpdateParser parser = new UpdateParser();
+    private final UpdateParser parser;
+    private final UpdateScanner scanner = new UpdateScanner();
     private final PathIdDetector detector = new PathIdDetector();
     private final ByteReader body = new ByteReader();
     private final ByteReader firstReading = new ByteReader();
     private final ByteReader nextHop = new ByteReader();
 
-    /** The state with which each message was decoded. */
-    private PeerState[] statesByMessage = {};
+    /** The peers of the scanned messages that are not applied yet, by their {@link ScannedMessage#position}. */
+    private final MonitoredPeer[] scannedPeers = new MonitoredPeer[ScannedMessage.GROUP_SIZE];
+
+    /** The current message, if {@link #parser} has not decoded it. */
+    private @Nullable ScannedMessage undecodedMessage;
 
     /** From the per-peer header of the current message. The flags of a Loc-RIB are cleared. */
     private boolean isLocRib;
@@ -40,38 +50,74 @@ final class BmpBatch extends MessageBatch {
     private int flags;
     private int peerAsn;
 
-    BmpBatch(BmpSession session, int ownAsn, Map<PeerKey, MonitoredPeer> peers) {
+    /** {@code parser} may be used by others between two messages. */
+    MessageHandler(BmpSession session, UpdateParser parser) {
         this.session = session;
-        this.ownAsn = ownAsn;
-        this.peers = peers;
+        this.parser = parser;
     }
 
-    @Override
-    protected int getMessageLength(byte[] input, int offset) {
-        return (int) Sha256.INT.get(input, offset + 1);
-    }
-
-    @Override
-    protected void startDecoding() {
-        // A new array is in the young generation, where a store needs no memory fence.
-        statesByMessage = new PeerState[getMessageCount()];
-    }
-
-    @Override
-    protected boolean decodeMessage(int messageIndex, ByteReader input) {
-        if (input.readUnsignedByte() != BmpFormat.VERSION || readType(input) != BmpFormat.ROUTE_MONITORING) {
+    boolean scanMessage(ByteReader input, ScannedMessage target) {
+        if (input.getRemaining() < BmpFormat.HEADER_LENGTH + BmpFormat.PEER_HEADER_LENGTH
+                || input.readUnsignedByte() != BmpFormat.VERSION
+                || readType(input) != BmpFormat.ROUTE_MONITORING) {
             return false;
         }
-        MonitoredPeer peer = peers.get(readPeerHeader(input));
-        if (peer == null || peer.skippedInstance != null || (flags & BmpFormat.ADJ_RIB_OUT_FLAG) != 0) {
+        MonitoredPeer peer = session.findPeer(readPeerHeader(input));
+        if (peer == null
+                || peer.skippedInstance != null
+                || (flags & UNSCANNED_FLAGS) != 0
+                || peer.state.isTwoByteSession()
+                || !MessageHeader.skipUpdateHeader(input)
+                || !target.update.scanUpdate(input)) {
             return false;
         }
-        PeerState state = peer.state;
-        statesByMessage[messageIndex] = state;
-        readBgpMessage(input, MessageHeader.UPDATE);
-        parseUpdate(state);
-        addRows(state);
-        return parser.getAttributeError() == null && detector.getState() == state.getDetectorState(isPostPolicy());
+        scannedPeers[target.position] = peer;
+        target.flags = flags;
+        target.setTarget(peer.getStore(target.update.getFamily()), peer.state.encoding());
+        return true;
+    }
+
+    /** Returns false, and has no effect, unless the attributes are known and the prefixes well-formed. */
+    boolean applyKnownUpdate(ScannedMessage message) {
+        MonitoredPeer peer = scannedPeers[message.position];
+        UpdateScanner update = message.update;
+        flags = message.flags;
+        if (!peer.isWatched(update.getFamily(), isPostPolicy())) {
+            return false;
+        }
+        int setId = peer.getStore(update.getFamily()).getSets().findSet(update, getContext(peer, update.isMultiprotocol()));
+        if (setId == AttributeSets.ABSENT) {
+            return false;
+        }
+        detector.setState(peer.state.getDetectorState(isPostPolicy()));
+        PrefixList prefixes;
+        try {
+            prefixes = update.openPrefixes(peer.state.encoding(), detector);
+        } catch (MalformedMessageException reportedByHandleMessage) {
+            return false;
+        }
+        peer.state = peer.state.withDetectorState(isPostPolicy(), detector.getState());
+        undecodedMessage = message;
+        peer.startMessage(isPostPolicy());
+        while (prefixes.readPrefix(message.prefix)) {
+            peer.announceRoute(message.prefix, prefixes.getPathId(), prefixes.hasPathIds(), setId);
+        }
+        return true;
+    }
+
+    /** Returns what the decoding of a message's attributes depends on besides their bytes. */
+    private long getContext(MonitoredPeer peer, boolean isMultiprotocol) {
+        return peer.peerUpCount << 2 | ((flags & BmpFormat.TWO_BYTE_ASN_FLAG) != 0 ? 2 : 0) | (isMultiprotocol ? 1 : 0);
+    }
+
+    /** Returns the route of the current message as it is verified. */
+    Update readCurrentRoute() {
+        if (undecodedMessage != null) {
+            undecodedMessage.update.parseAttributes(parser);
+            prepareRoute(scannedPeers[undecodedMessage.position].state);
+            undecodedMessage = null;
+        }
+        return parser.getRoute();
     }
 
     /** {@code input} is at the common header's length. */
@@ -122,38 +168,54 @@ final class BmpBatch extends MessageBatch {
         parser.parseUpdate(body, state.encoding(), detector);
     }
 
-    private void addRows(PeerState state) {
+    /** Makes the parser's route that which is verified, and returns the kind of its set, or {@link #UNVERIFIED}. */
+    private int prepareRoute(PeerState state) {
         Update route = parser.getRoute();
-        int policyFlag = isPostPolicy() ? MonitoredPeer.POST_POLICY : 0;
-        while (parser.nextWithdrawal()) {
-            routes.addRow(route, parser.getPathId(), policyFlag | getPathIdFlag(state), 0);
-        }
-        int kind = policyFlag | MonitoredPeer.ANNOUNCED;
         boolean isInternal = state.encoding().isInternal() || parser.hasConfederationSegment();
         // A neighbor's path that is empty or only the network's own ASN is malformed, and an internal one is the
         // network's own route.
         removeOwnPrepends(route, state, isInternal ? 0 : 1);
-        if (parser.getAttributeError() == null && (route.pathLength > 0 || !isInternal)) {
-            kind |= MonitoredPeer.VERIFIED;
-            if (!isInternal && !setNeighbor(route, state)) {
-                kind |= MonitoredPeer.FIRST_AS_MISMATCH;
-            }
-            routes.addContent(route);
+        if (isInternal) {
+            return route.pathLength > 0 ? 0 : UNVERIFIED;
         }
-        while (parser.nextAnnouncement()) {
-            int detail = (kind & MonitoredPeer.FIRST_AS_MISMATCH) != 0 ? route.path[0] : hashRoute(route);
-            routes.addRow(route, parser.getPathId(), kind | getPathIdFlag(state), detail);
-        }
+        return setNeighbor(route, state) ? 0 : MonitoredPeer.FIRST_AS_MISMATCH;
     }
 
-    /** Returns {@link MonitoredPeer#MISSING_PATH_ID} if it applies to the parser's current prefix, and otherwise 0. */
-    private int getPathIdFlag(PeerState state) {
-        int addPathFamilies = state.encoding().addPathFamilies();
-        return addPathFamilies != 0
-                        && !parser.hasPathId()
-                        && Family.ofIpVersion(parser.getRoute().ipVersion).isIn(addPathFamilies)
-                ? MonitoredPeer.MISSING_PATH_ID
-                : 0;
+    /** Returns whether the parsed message has a prefix. An announcement that is not verified acts as a withdrawal. */
+    private boolean applyPrefixes(MonitoredPeer peer) {
+        Update route = parser.getRoute();
+        boolean hasPrefix = false;
+        peer.startMessage(isPostPolicy());
+        while (parser.nextWithdrawal()) {
+            hasPrefix = true;
+            if (peer.acceptPrefix(Family.ofIpVersion(route.ipVersion), false)) {
+                peer.withdrawRoute(route, parser.getPathId(), parser.hasPathId(), false);
+            }
+        }
+        int kind = parser.getAttributeError() == null ? prepareRoute(peer.state) : UNVERIFIED;
+        while (parser.nextAnnouncement()) {
+            hasPrefix = true;
+            if (!peer.acceptPrefix(Family.ofIpVersion(route.ipVersion), true)) {
+                continue;
+            }
+            if (kind == UNVERIFIED) {
+                peer.withdrawRoute(route, parser.getPathId(), parser.hasPathId(), true);
+            } else {
+                peer.announceRoute(route, parser.getPathId(), parser.hasPathId(), internSet(peer, route, kind));
+            }
+        }
+        return hasPrefix;
+    }
+
+    private int internSet(MonitoredPeer peer, Update route, int kind) {
+        AttributeSets sets = peer.getStore(Family.ofIpVersion(route.ipVersion)).getSets();
+        long context = getContext(peer, parser.isMultiprotocol());
+        int setId = sets.findSet(scanner, context);
+        if (setId != AttributeSets.ABSENT) {
+            return setId;
+        }
+        int detail = kind == MonitoredPeer.FIRST_AS_MISMATCH ? route.path[0] : hashRoute(route);
+        return sets.addSet(scanner, context, route, kind, detail);
     }
 
     /** FRR encodes a route as if it were sending it, with its own ASN in front. "local-as" and import policy add others. */
@@ -161,7 +223,7 @@ final class BmpBatch extends MessageBatch {
         int start = 0;
         while (start < route.pathLength - minPathLength
                 && route.path[start] != 0
-                && (route.path[start] == ownAsn || route.path[start] == state.localAsn())) {
+                && (route.path[start] == session.asn || route.path[start] == state.localAsn())) {
             start++;
         }
         if (start > 0) {
@@ -191,34 +253,8 @@ final class BmpBatch extends MessageBatch {
         return (int) SecretHash.finishHash(hash);
     }
 
-    @Override
-    protected int prefetchSlots() {
-        HashSlots[] slotsByRow = new HashSlots[routes.getRowCount()];
-        for (int index = 0, row = 0; index < getMessageCount(); index++) {
-            for (int endRow = getFirstRow(index + 1); row < endRow; row++) {
-                slotsByRow[row] = statesByMessage[index].peer().getSlots(routes.getIpVersion(row));
-            }
-        }
-        int sum = 0;
-        for (int row = 0; row < slotsByRow.length; row++) {
-            sum += slotsByRow[row].prefetchSlot(routes.getPrefixHash(row));
-        }
-        return sum;
-    }
-
-    @Override
-    @SuppressWarnings("ReferenceEquality")
-    protected boolean applyRows(int messageIndex, int startRow, int endRow) {
-        PeerState state = statesByMessage[messageIndex];
-        if (state != state.peer().state) {
-            return false;
-        }
-        state.peer().applyRows(routes, startRow, endRow);
-        return true;
-    }
-
-    @Override
-    protected void handleMessage(ByteReader input) {
+    void handleMessage(ByteReader input) {
+        undecodedMessage = null;
         input.skip(1);
         int type = readType(input);
         if (type == BmpFormat.INITIATION) {
@@ -239,6 +275,7 @@ final class BmpBatch extends MessageBatch {
     private void handlePeerMessage(int type, ByteReader input) {
         PeerKey key = readPeerHeader(input);
         if (type == BmpFormat.PEER_DOWN) {
+            Arrays.fill(scannedPeers, null);
             session.removePeer(key);
             return;
         }
@@ -254,6 +291,7 @@ final class BmpBatch extends MessageBatch {
                 session.logWarning("ignoring the different roles that the router states toward " + Asn.format(peerAsn));
             }
             peer.state = peer.state.withOpenMessages(sentOpen, readOpen(input), isLocRib);
+            peer.peerUpCount++;
         } else if (peer.skippedInstance != null) {
             session.skippedContent.addKind(SkippedContent.describeInstance(peer.skippedInstance));
         } else if ((flags & BmpFormat.ADJ_RIB_OUT_FLAG) != 0) {
@@ -270,6 +308,7 @@ final class BmpBatch extends MessageBatch {
 
     private void handleUpdate(MonitoredPeer peer, ByteReader input) {
         readBgpMessage(input, MessageHeader.UPDATE);
+        scanner.scanUpdate(body);
         try {
             parseUpdate(peer.state);
         } finally {
@@ -278,12 +317,10 @@ final class BmpBatch extends MessageBatch {
         if (parser.getAttributeError() != null) {
             session.logWarning("treating the routes of an UPDATE as withdrawn: " + parser.getAttributeError());
         }
-        int startRow = routes.getRowCount();
-        addRows(peer.state);
-        peer.applyRows(routes, startRow, routes.getRowCount());
+        boolean hasPrefix = applyPrefixes(peer);
         if (parser.hasOtherFamily()) {
             session.skippedContent.addKind(SkippedContent.OTHER_FAMILIES);
-        } else if (startRow == routes.getRowCount() && !isPostPolicy()) {
+        } else if (!hasPrefix && !isPostPolicy()) {
             peer.onEndOfRib(parser.getAttributes().contains(AttributeType.MP_UNREACH_NLRI) ? Family.IPV6 : Family.IPV4);
         }
     }
