@@ -48,11 +48,13 @@ groups:
           description: These routes are accepted. "hopproof status" names the networks whose operators to ask.
 
       - alert: HopproofRouteLimit
-        expr: hopproof_watched_route_free_bytes == 0 or increase(hopproof_unwatched_routes_total[10m]) > 0
+        expr: >-
+          hopproof_watched_route_free_bytes == 0 or increase(hopproof_unwatched_routes_total[10m]) > 0
+          or increase(hopproof_router_memory_resets_total[10m]) > 0
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.instance }} has reached its limit of watched routes"
-          description: Further routes get no verdict. Enlarge the heap, or watch fewer routes.
+          description: Further routes get no verdict, or their session is closed. Enlarge the heap, or watch fewer routes.
 
       - alert: HopproofMissedDeadlines
         expr: >-

@@ -52,6 +52,7 @@ public final class Main {
             CommandLine.HelpCommand.class,
             org.hopproof.cli.verify.VerifyCommand.class,
             org.hopproof.cli.node.NodeCommand.class,
+            org.hopproof.cli.node.ReloadCommand.class,
             org.hopproof.cli.log.LogCommand.class,
             org.hopproof.cli.relay.RelayCommand.class,
             org.hopproof.cli.log.FederationCommand.class,

@@ -1,5 +1,7 @@
 package org.hopproof.daemon;
 
+import java.nio.file.Path;
+import org.hopproof.net.Json;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.ArrayDeque;
@@ -8,7 +10,6 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.hopproof.core.crypto.VectorSupport;
-import org.hopproof.core.path.Asn;
 import org.hopproof.daemon.stream.StreamServer;
 import org.hopproof.daemon.warmup.WarmUp;
 import org.hopproof.gateway.client.ClientProfile;
@@ -28,10 +29,7 @@ import org.hopproof.net.Transport;
 import org.hopproof.node.Host;
 import org.hopproof.node.HostSettings;
 import org.hopproof.node.Node;
-import org.hopproof.router.bgp.BgpSettings;
-import org.hopproof.router.bmp.BmpSettings;
 import org.hopproof.router.enforcement.Enforcement;
-import org.hopproof.router.rtr.RtrSettings;
 import org.hopproof.router.session.RouterListener;
 import org.hopproof.transport.RelaySettings;
 import org.hopproof.verifier.Verifier;
@@ -54,6 +52,9 @@ public final class NodeDaemon implements Closeable {
 
     private final WarmUp warmUp;
     private final Host host;
+    private final NodeConfig config;
+    private final Enforcement enforcement;
+    private final FilterPublisher filters;
     private final RouterServer routerServer;
     private final StreamServer streamServer;
     private final HttpServer httpServer;
@@ -67,6 +68,7 @@ public final class NodeDaemon implements Closeable {
             Deque<AutoCloseable> resources)
             throws IOException {
         this.resources = resources;
+        this.config = config;
         int threadCount = config.resolveThreadCount();
         HostSettings settings = new HostSettings(
                 config.resolveFiles(),
@@ -88,7 +90,7 @@ public final class NodeDaemon implements Closeable {
         } else {
             warmUp.makeThorough();
         }
-        Enforcement enforcement = new Enforcement(
+        enforcement = new Enforcement(
                 asn -> Objects.requireNonNull(host.findNode(asn)).getProver().getView(), host.getClock());
         resources.push(enforcement);
         routerServer = new RouterServer(host, LoggerFactory.getLogger(RouterListener.class));
@@ -96,7 +98,7 @@ public final class NodeDaemon implements Closeable {
         LeakTracker leaks =
                 LeakTracker.start(config.leaks, host, settings.files().dataDirectory(), routerServer::getStatuses);
         resources.push(leaks);
-        FilterPublisher filters = new FilterPublisher(host, leaks, enforcement, routerServer::listFilteringRouters);
+        filters = new FilterPublisher(host, leaks, enforcement, routerServer::listFilteringRouters);
         resources.push(filters);
         NodeServices services =
                 new NodeServices(leaks, startAspaSource(config), routerServer::getStatuses, enforcement, filters);
@@ -115,15 +117,7 @@ public final class NodeDaemon implements Closeable {
         if (!config.bgp.isEmpty() || !config.bmp.isEmpty()) {
             httpServer.monitorTransport(routerServer.getTransport());
         }
-        for (BgpSettings bgp : config.bgp) {
-            routerServer.listen(bgp, router -> enforcement.addRouter(Asn.fromLong(bgp.asn()), router));
-        }
-        for (BmpSettings bmp : config.bmp) {
-            routerServer.listen(bmp);
-        }
-        for (RtrSettings rtr : config.rtr) {
-            routerServer.listen(rtr, filters::openFilter);
-        }
+        routerServer.applyConfig(config, enforcement, filters::openFilter);
     }
 
     /** Opens every listener and returns without waiting for the log.  A failed start leaves nothing open. */
@@ -171,6 +165,22 @@ public final class NodeDaemon implements Closeable {
             closeResources(resources);
             throw e;
         }
+    }
+
+    /** Applies the router listeners in {@code configFile} to this daemon and its configuration, and describes the outcome. */
+    public synchronized String reloadRouters(Path configFile) throws IOException {
+        NodeConfig loaded = NodeConfig.load(configFile);
+        if (resources.isEmpty()) {
+            throw new IOException("the node is stopping or restarting");
+        }
+        routerServer.applyConfig(loaded, enforcement, filters::openFilter);
+        config.bgp = loaded.bgp;
+        config.bmp = loaded.bmp;
+        config.rtr = loaded.rtr;
+        return "reloaded the routers and their listeners"
+                + (Json.TOML.valueToTree(loaded).equals(Json.TOML.valueToTree(config))
+                        ? ""
+                        : "; the other changes in " + configFile + " need a restart");
     }
 
     public WarmUp getWarmUp() {

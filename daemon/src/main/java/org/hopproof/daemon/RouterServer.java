@@ -1,11 +1,21 @@
 package org.hopproof.daemon;
 
+import java.net.Socket;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.hopproof.net.Address;
+import org.hopproof.router.enforcement.Enforcement;
+import org.hopproof.router.session.ListenerSettings;
+import org.hopproof.router.session.ReloadableListener;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import org.hopproof.core.BadInputException;
 import org.hopproof.core.path.Asn;
@@ -34,8 +44,7 @@ public final class RouterServer implements AutoCloseable {
 
     private final Transport transport = new Transport("router", THREAD_COUNT, Transport.Interceptor.NONE);
     private final RouterMemory memory;
-    private final List<RouterListener> listeners = new CopyOnWriteArrayList<>();
-    private final List<RtrListener> rtrListeners = new CopyOnWriteArrayList<>();
+    private final List<ReloadableListener> listeners = new CopyOnWriteArrayList<>();
     private final Map<Long, BgpSpeaker> speakersByAsn = new ConcurrentHashMap<>();
     private final Host host;
     private final Logger log;
@@ -46,7 +55,7 @@ public final class RouterServer implements AutoCloseable {
         memory = RouterMemory.createForHeap(host.getHeapBudget());
     }
 
-    public RouterListener listen(BgpSettings settings, Consumer<EnforcedRouter> routerRegistry) throws IOException {
+    public RouterListener listen(BgpSettings settings, BgpSpeaker.RouterRegistry routerRegistry) throws IOException {
         BgpSpeaker speaker = speakersByAsn.computeIfAbsent(
                 settings.asn(), asn -> new BgpSpeaker(createContext(getNode("bgp", asn))));
         return addListener(speaker.startListener(settings, routerRegistry));
@@ -59,7 +68,81 @@ public final class RouterServer implements AutoCloseable {
 
     public void listen(RtrSettings settings, IntFunction<FilterSource> filters) throws IOException {
         FilterSource source = filters.apply(getNode("rtr", settings.asn()).getAsn());
-        rtrListeners.add(RtrListener.start(settings, source, transport.getNextEventLoop(), log));
+        listeners.add(RtrListener.start(settings, source, transport.getNextEventLoop(), log));
+    }
+
+    /**
+     * Makes the listeners those of {@code config}, and ends only the sessions whose settings change. An unknown network, or a
+     * new address that cannot be bound, changes nothing. After any other failure a further call completes the change.
+     */
+    public synchronized void applyConfig(NodeConfig config, Enforcement enforcement, IntFunction<FilterSource> filters)
+            throws IOException {
+        config.bgp.forEach(table -> getNode("bgp", table.asn()));
+        config.bmp.forEach(table -> getNode("bmp", table.asn()));
+        config.rtr.forEach(table -> getNode("rtr", table.asn()));
+        List<ListenerSettings> addedTables = new ArrayList<>(config.bgp);
+        addedTables.addAll(config.bmp);
+        addedTables.addAll(config.rtr);
+        checkAddresses(addedTables);
+        for (ReloadableListener listener : listeners) {
+            Optional<ListenerSettings> table =
+                    addedTables.stream().filter(listener::canApply).findFirst();
+            if (table.isPresent()) {
+                addedTables.remove(table.get());
+                listener.applySettings(table.get());
+            } else {
+                listeners.remove(listener);
+                listener.close();
+            }
+        }
+        for (ReloadableListener listener : listeners) {
+            listener.bindAddresses();
+        }
+        for (ListenerSettings table : addedTables) {
+            if (table instanceof BgpSettings bgp) {
+                listen(bgp, createRegistry(Asn.fromLong(bgp.asn()), enforcement));
+            } else if (table instanceof BmpSettings bmp) {
+                listen(bmp);
+            } else {
+                listen((RtrSettings) table, filters);
+            }
+        }
+    }
+
+    /** Tries each address first, so that a mistake in one ends no session. A port that is in use here cannot be tried. */
+    private void checkAddresses(List<ListenerSettings> tables) throws IOException {
+        Set<Integer> boundPorts = listeners.stream()
+                .flatMap(listener -> listener.getSettings().resolveAddresses().stream())
+                .map(Address::port)
+                .collect(Collectors.toSet());
+        Set<Address> addresses = new HashSet<>();
+        for (Address address : tables.stream()
+                .flatMap(table -> table.resolveAddresses().stream())
+                .toList()) {
+            if (address.port() != 0 && !addresses.add(address)) {
+                throw new BadInputException("listen: " + address + " occurs twice");
+            }
+            try (Socket probe = new Socket()) {
+                probe.setReuseAddress(true);
+                probe.bind(new Address(address.host(), boundPorts.contains(address.port()) ? 0 : address.port()).resolve());
+            } catch (IOException e) {
+                throw new IOException("cannot listen on " + address + ": " + e.getMessage(), e);
+            }
+        }
+    }
+
+    private static BgpSpeaker.RouterRegistry createRegistry(int asn, Enforcement enforcement) {
+        return new BgpSpeaker.RouterRegistry() {
+            @Override
+            public void addRouter(EnforcedRouter router) {
+                enforcement.addRouter(asn, router);
+            }
+
+            @Override
+            public void removeRouter(EnforcedRouter router) {
+                enforcement.removeRouter(asn, router);
+            }
+        };
     }
 
     public List<FilteringRouter> listFilteringRouters(int asn) {
@@ -89,14 +172,13 @@ public final class RouterServer implements AutoCloseable {
 
     public List<RouterStatus> getStatuses() {
         return listeners.stream()
-                .flatMap(listener -> listener.getStatuses().stream())
+                .flatMap(listener -> listener instanceof RouterListener routers ? routers.getStatuses().stream() : Stream.empty())
                 .toList();
     }
 
     @Override
     public void close() {
-        listeners.forEach(RouterListener::close);
-        rtrListeners.forEach(RtrListener::close);
+        listeners.forEach(ReloadableListener::close);
         transport.close();
     }
 }

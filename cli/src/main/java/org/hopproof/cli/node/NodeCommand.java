@@ -1,5 +1,6 @@
 package org.hopproof.cli.node;
 
+import org.hopproof.daemon.ReloadSocket;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
@@ -42,6 +43,7 @@ public final class NodeCommand implements Callable<Integer> {
         NodeDaemon daemon = supervisor.getDaemon();
         Thread shutdownHook = new Thread(() -> stopDaemon(supervisor), "shutdown");
         Runtime.getRuntime().addShutdownHook(shutdownHook);
+        acceptReloads(supervisor);
         LOG.info("listening: {}", daemon.describeListeners());
         try {
             daemon.whenReady().join();
@@ -55,6 +57,15 @@ public final class NodeCommand implements Callable<Integer> {
         }
         // Only the shutdown hook ends the process.
         return new CompletableFuture<Integer>().join();
+    }
+
+    /** A node whose configuration is in a read-only directory still runs. The socket ends with the process. */
+    private void acceptReloads(NodeSupervisor supervisor) {
+        try {
+            ReloadSocket.start(configFile, () -> supervisor.getDaemon().reloadRouters(configFile));
+        } catch (IOException e) {
+            LOG.warn("'hopproof reload' will not reach this node: {}", e.getMessage());
+        }
     }
 
     /** A requested stop is a success, but the JVM would exit with 128 plus the signal's number. */

@@ -20,6 +20,7 @@ import org.hopproof.router.session.RouterStatus;
  * @param unverifiedCount the established BMP routers that have sent no route that can be verified
  * @param lostSessionCount the established sessions that have ended since the host started
  * @param firstAsMismatchCount the BMP updates since then whose first AS is not their peer
+ * @param memoryResetCount the sessions since then that were closed at the memory limit of the routers' tables
  * @param unlistedNeighborCount the neighbors that these routers have and their network's policy lacks
  */
 public record RouterSummary(
@@ -28,6 +29,7 @@ public record RouterSummary(
         int unverifiedCount,
         long lostSessionCount,
         long firstAsMismatchCount,
+        long memoryResetCount,
         int unlistedNeighborCount) {
     static RouterSummary read(Host host, List<RouterStatus> routers) {
         int establishedCount =
@@ -47,6 +49,7 @@ public record RouterSummary(
                         .count(),
                 routers.stream().mapToLong(RouterStatus::lostSessionCount).sum(),
                 routers.stream().mapToLong(RouterStatus::firstAsMismatchCount).sum(),
+                routers.stream().mapToLong(RouterStatus::memoryResetCount).sum(),
                 unlistedCount);
     }
 

@@ -85,6 +85,10 @@ record StatusEndpoints(
                 .filter(router -> router.warning() != null)
                 .forEach(router -> warnings.add("the " + router.describeSession() + " " + router.warning()));
         routers.stream()
+                .filter(router -> router.memoryResetCount() > 0)
+                .forEach(router -> warnings.add("the node closed the " + router.describeSession()
+                        + ", because the routers' tables were at their memory limit; give it a larger heap"));
+        routers.stream()
                 .filter(router -> router.firstAsMismatchCount() > 0)
                 .forEach(
                         router -> warnings.add(

@@ -35,7 +35,7 @@ class ChangeCheckTest {
 
     /** Returns a router without a session. */
     static RouterStatus createRouter(int asn) {
-        return new RouterStatus("bgp", asn, "192.0.2.1", false, Instant.EPOCH, 0, 0, 0, null, List.of());
+        return new RouterStatus("bgp", asn, "192.0.2.1", false, Instant.EPOCH, 0, 0, 0, 0, null, List.of());
     }
 
     @ParameterizedTest

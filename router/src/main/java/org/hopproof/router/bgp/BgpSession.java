@@ -362,8 +362,7 @@ final class BgpSession extends RouterConnection {
         failSession(Notification.TOO_MANY_PREFIXES, cause);
     }
 
-    @Override
-    protected void resetSession(String cause) {
+    void resetSession(String cause) {
         failSession(Notification.ADMINISTRATIVE_RESET, cause);
     }
 

@@ -1,14 +1,13 @@
 package org.hopproof.router.bgp;
 
-import io.netty.util.NetUtil;
+import java.util.HashMap;
+import org.hopproof.router.session.ConfiguredRouter;
+import org.hopproof.router.session.RouterConnection;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.function.Consumer;
 import org.hopproof.router.enforcement.EnforcedRouter;
 import org.hopproof.router.enforcement.EnforcementRules;
 import org.hopproof.router.session.RouterContext;
@@ -19,6 +18,14 @@ import org.hopproof.router.session.RouterListener;
  * take its leaks out of use. The speaker never opens a connection.
  */
 public final class BgpSpeaker {
+    /** Hears of each router before it can send a route, and may apply rules to it. Called from any thread. */
+    @FunctionalInterface
+    public interface RouterRegistry {
+        void addRouter(EnforcedRouter router);
+
+        default void removeRouter(EnforcedRouter router) {}
+    }
+
     private final RouterContext context;
 
     /** The routers of all listeners. A confederation has a listener for each member, and routes pass between them. */
@@ -34,22 +41,29 @@ public final class BgpSpeaker {
         return new BgpSpeaker(context).startListener(settings, router -> {});
     }
 
-    /** {@code routerRegistry} gets each configured router before any can connect, and may apply rules to it. */
-    public RouterListener startListener(BgpSettings settings, Consumer<EnforcedRouter> routerRegistry)
-            throws IOException {
-        Map<InetAddress, RouterState> states = new LinkedHashMap<>();
-        for (String router : settings.routers()) {
-            InetAddress address = NetUtil.createInetAddressFromIpAddressString(router);
-            states.put(
-                    address, new RouterState(address, EnforcementRules.DEFAULT, context.getEventLoop(), networkRouters));
-        }
-        networkRouters.addAll(states.values());
-        states.values().forEach(routerRegistry);
-        return RouterListener.start(
-                "BGP",
-                settings,
-                BgpSettings.DEFAULT_LISTEN,
-                context,
-                router -> new BgpSession(settings, router, Objects.requireNonNull(states.get(router.getAddress()))));
+    public RouterListener startListener(BgpSettings settings, RouterRegistry registry) throws IOException {
+        Map<ConfiguredRouter, RouterState> states = new HashMap<>();
+        return RouterListener.start("BGP", settings, context, new RouterListener.Protocol() {
+            @Override
+            public RouterConnection createConnection(ConfiguredRouter router) {
+                return new BgpSession(settings, router, Objects.requireNonNull(states.get(router)));
+            }
+
+            @Override
+            public void addRouter(ConfiguredRouter router) {
+                RouterState state = new RouterState(
+                        router.getAddress(), EnforcementRules.DEFAULT, context.getEventLoop(), networkRouters);
+                states.put(router, state);
+                networkRouters.add(state);
+                registry.addRouter(state);
+            }
+
+            @Override
+            public void removeRouter(ConfiguredRouter router) {
+                RouterState state = Objects.requireNonNull(states.remove(router));
+                networkRouters.remove(state);
+                registry.removeRouter(state);
+            }
+        });
     }
 }

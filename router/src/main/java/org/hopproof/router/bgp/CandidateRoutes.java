@@ -228,7 +228,7 @@ final class CandidateRoutes implements RouteStore.Owner {
     }
 
     private void growArrays() {
-        int addedCount = Math.max(16, verdictCodes.length / 4);
+        int addedCount = Math.max(16, verdictCodes.length / 2);
         connection.addMemoryUsage((long) addedCount * BYTES_PER_ROUTE);
         verdictCodes = Arrays.copyOf(verdictCodes, verdictCodes.length + addedCount);
         returnedRoutes.setCapacity(verdictCodes.length);

@@ -13,6 +13,6 @@ public final class BmpListener {
 
     public static RouterListener start(BmpSettings settings, RouterContext context) throws IOException {
         return RouterListener.start(
-                "BMP", settings, BmpSettings.DEFAULT_LISTEN, context, router -> new BmpSession(settings, router));
+                "BMP", settings, context, router -> new BmpSession(settings, router));
     }
 }

@@ -1,5 +1,7 @@
 package org.hopproof.router.bmp;
 
+import java.util.Map;
+import java.util.Set;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
 import java.util.Objects;
@@ -21,12 +23,14 @@ public record BmpSettings(
         List<String> routers,
         @Nullable Integer maxRoutes,
         @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Long> routeServers,
-        @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> instances)
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> instances,
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, String> passwords)
         implements ListenerSettings {
     public static final List<Address> DEFAULT_LISTEN = List.of(new Address("127.0.0.1", 11019));
 
     public BmpSettings {
-        ListenerSettings.checkValues(asn, routers, maxRoutes);
+        passwords = Objects.requireNonNullElse(passwords, Map.of());
+        ListenerSettings.checkValues(asn, routers, passwords, maxRoutes);
         routeServers = Objects.requireNonNullElse(routeServers, List.of());
         instances = Objects.requireNonNullElse(instances, List.of());
         for (Long routeServer : routeServers) {
@@ -41,6 +45,22 @@ public record BmpSettings(
                         "instances: '" + instance + "' is not a distinguisher such as 64510:7 or 192.0.2.1:7");
             }
         }
+    }
+
+    /** Creates settings without passwords. */
+    public BmpSettings(
+            long asn, @Nullable List<Address> listen, List<String> routers, @Nullable Integer maxRoutes, List<Long> routeServers, List<String> instances) {
+        this(asn, listen, routers, maxRoutes, routeServers, instances, Map.of());
+    }
+
+    @Override
+    public List<Address> resolveAddresses() {
+        return listen == null ? DEFAULT_LISTEN : listen;
+    }
+
+    @Override
+    public boolean hasSameSessionSettings(ListenerSettings other) {
+        return other instanceof BmpSettings bmp && asn == bmp.asn && Set.copyOf(routeServers).equals(Set.copyOf(bmp.routeServers)) && Set.copyOf(instances).equals(Set.copyOf(bmp.instances));
     }
 
     public static BmpSettings of(int asn, List<Address> listen, List<String> routers) {

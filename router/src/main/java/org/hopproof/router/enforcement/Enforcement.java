@@ -1,5 +1,6 @@
 package org.hopproof.router.enforcement;
 
+import java.util.ArrayList;
 import io.netty.util.NetUtil;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.net.InetAddress;
@@ -41,7 +42,7 @@ public final class Enforcement implements AutoCloseable {
             EnumSet.of(StateStatus.READY, StateStatus.NO_POLICY, StateStatus.STARTING, StateStatus.COMMITMENT_LOST);
 
     private record AppliedRules(
-            EnforcementSettings settings, long firstExpiryMillis, CompletableFuture<Void> completion) {}
+            EnforcementSettings settings, EnforcementRules rules, long firstExpiryMillis, CompletableFuture<Void> completion) {}
 
     private final IntFunction<StateView> views;
     private final Clock clock;
@@ -63,8 +64,15 @@ public final class Enforcement implements AutoCloseable {
 
     public synchronized void addRouter(int asn, EnforcedRouter router) {
         routersByAsn.computeIfAbsent(asn, key -> new CopyOnWriteArrayList<>()).add(router);
-        appliedRules.remove(asn);
+        // Only this one, since a router in a subnet is added when it connects, and new rules cost a pass over a table.
         updateRouters(asn);
+        AppliedRules applied = Objects.requireNonNull(appliedRules.get(asn));
+        CompletableFuture<Void> completion = CompletableFuture.allOf(applied.completion(), router.applyRules(applied.rules()));
+        appliedRules.put(asn, new AppliedRules(applied.settings(), applied.rules(), applied.firstExpiryMillis(), completion));
+    }
+
+    public synchronized void removeRouter(int asn, EnforcedRouter router) {
+        routersByAsn.getOrDefault(asn, new ArrayList<>()).remove(router);
     }
 
     /** Returns the network's routers in the order of the configuration. */
@@ -141,7 +149,7 @@ public final class Enforcement implements AutoCloseable {
                 .orElse(Long.MAX_VALUE);
         CompletableFuture<Void> completion = CompletableFuture.allOf(
                 getRouters(asn).stream().map(router -> router.applyRules(rules)).toArray(CompletableFuture<?>[]::new));
-        appliedRules.put(asn, new AppliedRules(settings, firstExpiryMillis, completion));
+        appliedRules.put(asn, new AppliedRules(settings, rules, firstExpiryMillis, completion));
         return completion;
     }
 

@@ -1,49 +1,44 @@
 package org.hopproof.router.rtr;
 
+import org.hopproof.router.session.RouterSockets;
+import org.hopproof.router.session.ReloadableListener;
+import org.hopproof.router.session.ListenerSettings;
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
-import io.netty.channel.group.ChannelGroup;
-import io.netty.channel.group.DefaultChannelGroup;
 import io.netty.util.NetUtil;
 import java.io.IOException;
 import java.net.InetAddress;
-import java.net.InetSocketAddress;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import org.hopproof.net.Address;
-import org.hopproof.net.Transport;
 import org.hopproof.router.facts.FilterSource;
 import org.hopproof.router.session.WarningLog;
 import org.slf4j.Logger;
 
 /** The listening sockets of an {@code [[rtr]]} table. Admits only configured routers. Thread-safe. */
-public final class RtrListener implements AutoCloseable {
+public final class RtrListener implements ReloadableListener {
     /** Past it, a router's oldest connection is closed: one that loses power leaves its connections half open. */
     static final int MAX_CONNECTION_COUNT = 8;
 
-    /** Its queues are confined to the event loop. */
+    /** Confined to the event loop. */
     private final Map<InetAddress, Deque<Channel>> connectionsByRouter = new HashMap<>();
 
-    private final List<Address> addresses = new ArrayList<>();
     private final FilterSource filters;
-    private final ChannelGroup channels;
+    private final RouterSockets sockets;
     private final Runnable changeListener;
     private final Logger log;
     private final WarningLog warnings;
+    private volatile ListenerSettings settings;
 
     private RtrListener(RtrSettings settings, FilterSource filters, EventLoop eventLoop, Logger log) {
-        for (String router : settings.routers()) {
-            connectionsByRouter.put(NetUtil.createInetAddressFromIpAddressString(router), new ArrayDeque<>());
-        }
+        this.settings = settings;
         this.filters = filters;
         this.log = log;
         warnings = new WarningLog(log);
-        channels = new DefaultChannelGroup(eventLoop, true);
+        sockets = new RouterSockets("RTR", settings.createAccess(), eventLoop, log, this::startSession);
         changeListener = () -> eventLoop.execute(this::notifyRouters);
     }
 
@@ -52,11 +47,7 @@ public final class RtrListener implements AutoCloseable {
         RtrListener listener = new RtrListener(settings, filters, eventLoop, log);
         filters.addListener(listener.changeListener);
         try {
-            for (Address address : Objects.requireNonNullElse(settings.listen(), RtrSettings.DEFAULT_LISTEN)) {
-                Channel server = Transport.listen(eventLoop, address, listener::admitRouter);
-                listener.channels.add(server);
-                listener.addresses.add(Address.of((InetSocketAddress) server.localAddress()));
-            }
+            listener.bindAddresses();
         } catch (IOException e) {
             listener.close();
             throw e;
@@ -64,30 +55,45 @@ public final class RtrListener implements AutoCloseable {
         return listener;
     }
 
-    private void admitRouter(Channel channel) {
-        InetAddress source = ((InetSocketAddress) channel.remoteAddress()).getAddress();
+    @Override
+    public ListenerSettings getSettings() {
+        return settings;
+    }
+
+    @Override
+    public void applySettings(ListenerSettings newSettings) throws IOException {
+        sockets.setAccess(newSettings.createAccess());
+        settings = newSettings;
+        sockets.retainAddresses(newSettings.resolveAddresses());
+    }
+
+    @Override
+    public void bindAddresses() throws IOException {
+        sockets.bindAddresses(settings.resolveAddresses());
+    }
+
+    private void startSession(Channel channel) {
+        InetAddress source = RouterSockets.getSource(channel);
         String address = NetUtil.toAddressString(source);
-        Deque<Channel> connections = connectionsByRouter.get(source);
-        if (connections == null) {
-            warnings.logWarning("RTR", "refused a connection from " + address + ": not in routers");
-            channel.close();
-            return;
-        }
+        Deque<Channel> connections = connectionsByRouter.computeIfAbsent(source, absentSource -> new ArrayDeque<>());
         String name = "RTR session with " + address;
         log.debug("{}: connected", name);
         channel.pipeline()
                 .addLast(new RtrSession(
                         channel, () -> filters.getFilter(address), warning -> warnings.logWarning(name, warning)));
-        channels.add(channel);
         connections.add(channel);
-        channel.closeFuture().addListener(closed -> connections.remove(channel));
+        channel.closeFuture().addListener(closed -> {
+            if (connections.remove(channel) && connections.isEmpty()) {
+                connectionsByRouter.remove(source);
+            }
+        });
         if (connections.size() > MAX_CONNECTION_COUNT) {
             connections.remove().close();
         }
     }
 
     private void notifyRouters() {
-        for (Channel channel : channels) {
+        for (Channel channel : connectionsByRouter.values().stream().flatMap(Deque::stream).toList()) {
             RtrSession session = channel.pipeline().get(RtrSession.class);
             if (session != null) {
                 session.sendPending();
@@ -95,15 +101,14 @@ public final class RtrListener implements AutoCloseable {
         }
     }
 
-    /** Returns the bound addresses, in the order of the settings. */
+    /** Returns the bound addresses. */
     public List<Address> getAddresses() {
-        return List.copyOf(addresses);
+        return sockets.getAddresses();
     }
 
-    /** Closes the sockets and every session. Must not be called on an event loop. */
     @Override
     public void close() {
         filters.removeListener(changeListener);
-        channels.close().awaitUninterruptibly();
+        sockets.close();
     }
 }

@@ -24,7 +24,7 @@ public final class AttributeSets {
     /** {@link VerifiedFields#hashFields}, or 0 if the routes are not verified. */
     private static final int FIELD_HASH = 2;
 
-    /** {@link #getTemplateRouteId} above the number of references. */
+    /** {@link #getTemplate} above the number of references. */
     private static final int USAGE = 3;
 
     /** The neighbor's ASN above three bytes for the kind and one for the role. */
@@ -150,13 +150,13 @@ public final class AttributeSets {
         return getWord(id, FIELD_HASH);
     }
 
-    /** Returns the id of a route that the verifier is known to watch with these attributes, or {@link #ABSENT}. */
-    int getTemplateRouteId(int id) {
+    /** Returns the store's handle of a route that the verifier is known to watch with these attributes, or {@link #ABSENT}. */
+    int getTemplate(int id) {
         return (int) (getWord(id, USAGE) >> Integer.SIZE);
     }
 
-    void setTemplateRouteId(int id, int routeId) {
-        setWord(id, USAGE, (long) routeId << Integer.SIZE | (getWord(id, USAGE) & 0xFFFF_FFFFL));
+    void setTemplate(int id, int handle) {
+        setWord(id, USAGE, (long) handle << Integer.SIZE | (getWord(id, USAGE) & 0xFFFF_FFFFL));
     }
 
     private long getWord(int id, int word) {

@@ -1,28 +1,32 @@
 package org.hopproof.router.session;
 
+import it.unimi.dsi.fastutil.longs.Long2LongMap;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenCustomHashMap;
+import org.hopproof.core.crypto.SecretHash;
+import java.util.concurrent.atomic.AtomicInteger;
 import io.netty.util.NetUtil;
 import java.net.InetAddress;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
-import java.util.Map;
-import java.util.TreeMap;
 
 /** One address in a listener's {@code routers}, with its open connections. {@link #getStatus} is thread-safe. */
 public final class ConfiguredRouter {
     /** A router needs two connections at most, and leaves others half open when it loses power. */
     static final int MAX_CONNECTION_COUNT = 8;
 
-    final ListenerSettings settings;
+    final AtomicInteger socketCount = new AtomicInteger();
     final RouterContext context;
     final WarningLog warnings;
     private final String protocol;
     private final InetAddress address;
     private final List<RouterConnection> connections = new ArrayList<>();
+    volatile ListenerSettings settings;
     private int establishedCount;
     private long lostSessionCount;
     private long firstAsMismatchCount;
+    private long memoryResetCount;
     private Instant since = Instant.now();
 
     public ConfiguredRouter(String protocol, InetAddress address, ListenerSettings settings, RouterContext context) {
@@ -41,7 +45,9 @@ public final class ConfiguredRouter {
         return ListenerSettings.getMaxRouteCount(settings);
     }
 
-    void recordMemoryLimit() {}
+    synchronized void recordMemoryLimit() {
+        memoryResetCount++;
+    }
 
     String describeSession() {
         return describeSession(protocol, NetUtil.toAddressString(address));
@@ -79,7 +85,7 @@ public final class ConfiguredRouter {
     }
 
     public synchronized RouterStatus getStatus() {
-        Map<Long, Long> routeCounts = new TreeMap<>();
+        Long2LongMap routeCounts = new Long2LongOpenCustomHashMap(SecretHash.LONG_STRATEGY);
         connections.forEach(connection -> connection.neighbors.addCountsTo(routeCounts));
         return new RouterStatus(
                 protocol.toLowerCase(Locale.ROOT),
@@ -89,13 +95,13 @@ public final class ConfiguredRouter {
                 since,
                 lostSessionCount,
                 firstAsMismatchCount,
-                routeCounts.values().stream().mapToLong(Long::longValue).sum(),
+                memoryResetCount,
+                routeCounts.values().longStream().sum(),
                 // An older connection may be one that the router has left half open.
                 connections.isEmpty()
                         ? null
                         : connections.get(connections.size() - 1).findWarning(),
-                routeCounts.entrySet().stream()
-                        .map(entry -> NeighborCounts.createNeighbor(entry.getKey(), entry.getValue()))
+                routeCounts.keySet().longStream().sorted().mapToObj(key -> NeighborCounts.createNeighbor(key, routeCounts.get(key)))
                         .toList());
     }
 }

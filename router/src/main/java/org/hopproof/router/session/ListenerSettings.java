@@ -1,13 +1,13 @@
 package org.hopproof.router.session;
 
-import io.netty.util.NetUtil;
+import java.util.Map;
 import java.util.List;
 import org.hopproof.core.BadInputException;
 import org.hopproof.core.path.Asn;
 import org.hopproof.net.Address;
 import org.jspecify.annotations.Nullable;
 
-/** The settings that a {@code [[bgp]]} and a {@code [[bmp]]} table have in common. */
+/** The settings that the {@code [[bgp]]}, {@code [[bmp]]} and {@code [[rtr]]} tables have in common. */
 public interface ListenerSettings {
     int DEFAULT_MAX_ROUTES = 10_000_000;
 
@@ -18,8 +18,21 @@ public interface ListenerSettings {
     @Nullable
     List<Address> listen();
 
-    /** The IP addresses that may connect. */
+    /** The IP addresses and subnets that may connect. */
     List<String> routers();
+
+    /** The TCP-MD5 passwords, by a router's address. */
+    Map<String, String> passwords();
+
+    /** Returns {@link #listen}, or else the protocol's default. */
+    List<Address> resolveAddresses();
+
+    /** Returns whether a session that began under these settings is the same under {@code other}. */
+    boolean hasSameSessionSettings(ListenerSettings other);
+
+    default RouterAccess createAccess() {
+        return new RouterAccess(routers(), passwords());
+    }
 
     /** The limit on one router's routes, or null for {@link #DEFAULT_MAX_ROUTES}. Past it, the session is closed. */
     @Nullable
@@ -31,18 +44,11 @@ public interface ListenerSettings {
     }
 
     /** Throws {@link BadInputException} for the first unusable value. */
-    static void checkValues(long asn, @Nullable List<String> routers, @Nullable Integer maxRoutes) {
+    static void checkValues(long asn, @Nullable List<String> routers, Map<String, String> passwords, @Nullable Integer maxRoutes) {
         if (Asn.fromLong(asn) == 0) {
             throw new BadInputException("asn is missing; expected the ASN of a network that this node runs");
         }
-        if (routers == null || routers.isEmpty()) {
-            throw new BadInputException("routers is missing; expected the IP addresses that may connect");
-        }
-        for (String router : routers) {
-            if (NetUtil.createByteArrayFromIpAddressString(router) == null) {
-                throw new BadInputException("routers: '" + router + "' is not an IP address");
-            }
-        }
+        var unused = new RouterAccess(routers, passwords);
         if (maxRoutes != null && (maxRoutes < 1 || maxRoutes > PrefixIndex.MAX_CAPACITY)) {
             throw new BadInputException(
                     "max_routes " + maxRoutes + " is outside the range 1 to " + PrefixIndex.MAX_CAPACITY);

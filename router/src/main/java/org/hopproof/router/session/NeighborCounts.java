@@ -1,25 +1,23 @@
 package org.hopproof.router.session;
 
-import it.unimi.dsi.fastutil.Hash;
-import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
-import java.util.Map;
-import java.util.concurrent.atomic.AtomicInteger;
+import it.unimi.dsi.fastutil.longs.Long2IntMap;
+import it.unimi.dsi.fastutil.longs.Long2IntMaps;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenCustomHashMap;
+import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import org.hopproof.core.crypto.SecretHash;
 import org.hopproof.core.path.Role;
 
 /**
  * The number of routes that a connection holds from each neighbor in each role. One event loop changes it, and takes
- * the lock only to add or remove a neighbor; {@link #addCountsTo} is thread-safe.
+ * the lock only to add or remove a neighbor; {@link #addCountsTo} is thread-safe, and may miss the latest routes.
  */
 final class NeighborCounts {
     /** An upper estimate of the memory of one neighbor. */
-    private static final int BYTES_PER_NEIGHBOR = 144;
+    private static final int BYTES_PER_NEIGHBOR = 32;
 
-    private record Neighbor(long key, AtomicInteger routeCount) {}
+    private static final Role[] ROLES = Role.values();
 
-    /** By the 64-bit keyed hash of the key. A map with a hash strategy would make two virtual calls for each route. */
-    private final Long2ObjectOpenHashMap<Neighbor> neighborsByHash =
-            new Long2ObjectOpenHashMap<>(16, Hash.VERY_FAST_LOAD_FACTOR);
+    private final Long2IntOpenCustomHashMap countsByKey = new Long2IntOpenCustomHashMap(2, SecretHash.LONG_STRATEGY);
 
     private static long createKey(int asn, Role role) {
         return Integer.toUnsignedLong(asn) << Byte.SIZE | role.ordinal();
@@ -27,40 +25,37 @@ final class NeighborCounts {
 
     void addRoute(int asn, Role role) {
         long key = createKey(asn, role);
-        long hash = SecretHash.hashLong(key);
-        Neighbor neighbor = neighborsByHash.get(hash);
-        if (neighbor == null) {
-            synchronized (this) {
-                neighborsByHash.put(hash, new Neighbor(key, new AtomicInteger(1)));
-            }
+        if (countsByKey.containsKey(key)) {
+            countsByKey.addTo(key, 1);
         } else {
-            neighbor.routeCount.setOpaque(neighbor.routeCount.getPlain() + 1);
+            synchronized (this) {
+                countsByKey.put(key, 1);
+            }
         }
     }
 
     void removeRoute(int asn, Role role) {
-        long hash = SecretHash.hashLong(createKey(asn, role));
-        AtomicInteger count = neighborsByHash.get(hash).routeCount;
-        if (count.getPlain() == 1) {
+        long key = createKey(asn, role);
+        if (countsByKey.addTo(key, -1) == 1) {
             synchronized (this) {
-                neighborsByHash.remove(hash);
+                countsByKey.remove(key);
             }
-        } else {
-            count.setOpaque(count.getPlain() - 1);
         }
     }
 
     long getByteCount() {
-        return (long) neighborsByHash.size() * BYTES_PER_NEIGHBOR;
+        return (long) countsByKey.size() * BYTES_PER_NEIGHBOR;
     }
 
-    synchronized void addCountsTo(Map<Long, Long> totalsByKey) {
-        for (Neighbor neighbor : neighborsByHash.values()) {
-            totalsByKey.merge(neighbor.key, (long) neighbor.routeCount.getOpaque(), Long::sum);
+    synchronized void addCountsTo(Long2LongMap totalsByKey) {
+        for (Long2IntMap.Entry entry : Long2IntMaps.fastIterable(countsByKey)) {
+            if (entry.getIntValue() > 0) {
+                totalsByKey.mergeLong(entry.getLongKey(), entry.getIntValue(), Long::sum);
+            }
         }
     }
 
     static RouterStatus.Neighbor createNeighbor(long key, long routeCount) {
-        return new RouterStatus.Neighbor(key >>> Byte.SIZE, Role.values()[(int) key & 0xFF], routeCount);
+        return new RouterStatus.Neighbor(key >>> Byte.SIZE, ROLES[(int) key & 0xFF], routeCount);
     }
 }

@@ -9,14 +9,16 @@ import java.util.function.LongConsumer;
  * handed to it.
  */
 final class PagedLongArray {
-    private static final int PAGE_SHIFT = 11;
-    private static final int PAGE_LENGTH = 1 << PAGE_SHIFT;
+    /** The first elements have small pages, so that thousands of small arrays waste little. */
+    private static final int SMALL_PAGE_SHIFT = 8;
+
+    /** The others have large ones, because the bounds check of each page costs a cache line. */
+    private static final int LARGE_PAGE_SHIFT = 11;
+
+    private static final int SMALL_PAGE_LIMIT = 1 << 14;
+    private static final int LARGE_PAGE_BIAS =
+            (SMALL_PAGE_LIMIT >>> SMALL_PAGE_SHIFT) - (SMALL_PAGE_LIMIT >>> LARGE_PAGE_SHIFT);
     private static final int MIN_PAGE_LENGTH = 8;
-
-    /** So many first pages grow in steps, so that thousands of small arrays waste little. */
-    private static final int GROWING_PAGE_COUNT = 8;
-
-    private static final int MAX_GROWTH_STEP = 256;
     private static final int ARRAY_HEADER_BYTES = 16;
     private static final long[] EMPTY_PAGE = {};
 
@@ -41,13 +43,13 @@ final class PagedLongArray {
 
     private static long getElement(long[][] directory, int index) {
         long[] page = getPage(directory, index);
-        int offset = index & (PAGE_LENGTH - 1);
+        int offset = index & getOffsetMask(index);
         return offset < page.length ? page[offset] : 0;
     }
 
     void set(int index, long value) {
         long[] page = getPage(pages, index);
-        int offset = index & (PAGE_LENGTH - 1);
+        int offset = index & getOffsetMask(index);
         if (offset < page.length) {
             page[offset] = value;
         } else if (value != 0) {
@@ -55,21 +57,29 @@ final class PagedLongArray {
         }
     }
 
-    private static long[] getPage(long[][] directory, int index) {
-        return index >>> PAGE_SHIFT < directory.length ? directory[index >>> PAGE_SHIFT] : EMPTY_PAGE;
+    private static int getPageIndex(int index) {
+        return index < SMALL_PAGE_LIMIT ? index >>> SMALL_PAGE_SHIFT : (index >>> LARGE_PAGE_SHIFT) + LARGE_PAGE_BIAS;
     }
 
-    /** The copy of a page is published with a new directory, since another thread may be reading. */
+    private static int getOffsetMask(int index) {
+        return index < SMALL_PAGE_LIMIT ? (1 << SMALL_PAGE_SHIFT) - 1 : (1 << LARGE_PAGE_SHIFT) - 1;
+    }
+
+    private static long[] getPage(long[][] directory, int index) {
+        int pageIndex = getPageIndex(index);
+        return pageIndex < directory.length ? directory[pageIndex] : EMPTY_PAGE;
+    }
+
+    /** Only the first page grows. Its copy is published with a new directory, since another thread may be reading. */
     private long[] allocatePage(int index) {
-        int pageIndex = index >>> PAGE_SHIFT;
+        int pageIndex = getPageIndex(index);
         long[] oldPage = getPage(pages, index);
-        int neededLength = (index & (PAGE_LENGTH - 1)) + Math.min(MAX_GROWTH_STEP, Math.max(MIN_PAGE_LENGTH, index));
         long[] page = Arrays.copyOf(
-                oldPage, pageIndex < GROWING_PAGE_COUNT ? Math.min(PAGE_LENGTH, neededLength) : PAGE_LENGTH);
+                oldPage, pageIndex == 0 ? 2 * Integer.highestOneBit(index | (MIN_PAGE_LENGTH - 1)) : getOffsetMask(index) + 1);
         long[][] directory = pages;
         int oldCount = directory.length;
-        if (oldPage.length > 0 || pageIndex >= oldCount) {
-            directory = Arrays.copyOf(directory, pageIndex < oldCount ? oldCount : 2 * pageIndex);
+        if (pageIndex == 0 || pageIndex >= oldCount) {
+            directory = Arrays.copyOf(directory, Math.max(oldCount, 2 * pageIndex));
             Arrays.fill(directory, oldCount, directory.length, EMPTY_PAGE);
         }
         directory[pageIndex] = page;

@@ -68,6 +68,9 @@ final class PartitionSession {
     int allocateRouteId(RouteStore store, int index, Role role) {
         int routeId = firstFreeId;
         if (routeId == NO_ID) {
+            if (idLimit == RouteStore.MAX_ROUTE_ID_COUNT) {
+                throw new IllegalStateException("a partition cannot hold more than " + idLimit + " routes of a session");
+            }
             routeId = idLimit++;
         } else {
             firstFreeId = indices.get(routeId);
@@ -122,7 +125,7 @@ final class PartitionSession {
             int[] words = takeWords(changes);
             lastFieldHash = 0;
             connection.unappliedWordCount += words.length;
-            RouterContext.executeTask(eventLoop, () -> worker.applyChanges(words, arrivalNanos));
+            connection.getContext().loop().sendTask(eventLoop, () -> worker.applyChanges(words, arrivalNanos));
         }
     }
 
@@ -152,7 +155,7 @@ final class PartitionSession {
             byte code = (byte) words[offset++];
             int leaker = code == RouteVerdict.LEAK ? words[offset++] : 0;
             if (isWatched(routeId)) {
-                getStore(routeId).handleVerdict(getIndex(routeId), routeId, code, leaker);
+                getStore(routeId).handleVerdict(getIndex(routeId), code, leaker);
             }
         }
     }
@@ -166,10 +169,10 @@ final class PartitionSession {
                 routesById.put(routeId, Objects.requireNonNull(route).copy());
             }
         }
-        RouterContext.executeTask(eventLoop, () -> worker.retryOverflowRoutes(routesById));
+        connection.getContext().loop().sendTask(eventLoop, () -> worker.retryOverflowRoutes(routesById));
     }
 
     void close() {
-        RouterContext.executeTask(eventLoop, worker::close);
+        connection.getContext().loop().sendTask(eventLoop, worker::close);
     }
 }

@@ -38,8 +38,11 @@ public final class RouteStore {
     /** An upper estimate for an empty store and its owner. */
     private static final int FIXED_BYTES = 2048;
 
-    /** A route's word has its set's id plus 1 in the upper half, and in the lower half its state above its route id. */
-    private static final int STATE_SHIFT = 29;
+    /** A route's word has its set's id plus 1 in the upper half, and in the lower half its state above its handle. */
+    private static final int STATE_SHIFT = 30;
+
+    /** A handle is the index of a partition times this, plus the route's id there. */
+    static final int MAX_ROUTE_ID_COUNT = (1 << STATE_SHIFT) / RouterConnection.MAX_PARTITION_COUNT;
 
     private static final int UNWATCHED = 0;
     private static final int DECIDED = 1;
@@ -124,7 +127,7 @@ public final class RouteStore {
                 watchedSetIds.put(index, oldSetId);
                 return;
             }
-            clearTemplate(oldSetId, getRouteId(word));
+            clearTemplate(oldSetId, getHandle(word));
         }
         if (oldSetId != ABSENT) {
             sets.removeReference(oldSetId);
@@ -146,11 +149,14 @@ public final class RouteStore {
         }
         setAttributes(index, setId);
         connection.neighbors.addRoute(sets.getNeighborAsn(setId), sets.getRole(setId));
-        PartitionSession partition = connection.getPartition(fieldHash);
+        int template = sets.getTemplate(setId);
+        int partitionIndex = template == ABSENT ? connection.selectPartition(fieldHash) : template / MAX_ROUTE_ID_COUNT;
+        PartitionSession partition = connection.getPartition(partitionIndex);
         int routeId = partition.allocateRouteId(this, index, sets.getRole(setId));
         routeIdCount++;
-        boolean isNewPath = partition.announceRoute(routeId, sets.getTemplateRouteId(setId), fieldHash);
-        setState(index, isNewPath ? PENDING_ON_NEW_PATH : PENDING, routeId);
+        boolean isNewPath =
+                partition.announceRoute(routeId, template == ABSENT ? ABSENT : template % MAX_ROUTE_ID_COUNT, fieldHash);
+        setState(index, isNewPath ? PENDING_ON_NEW_PATH : PENDING, partitionIndex * MAX_ROUTE_ID_COUNT + routeId);
     }
 
     public boolean isPending(int index) {
@@ -165,8 +171,8 @@ public final class RouteStore {
         }
         int setId = getWatchedSetId(index);
         connection.neighbors.removeRoute(sets.getNeighborAsn(setId), sets.getRole(setId));
-        connection.getPartition(sets.getFieldHash(setId)).withdrawRoute(getRouteId(word));
-        clearTemplate(setId, getRouteId(word));
+        connection.getPartition(getHandle(word) / MAX_ROUTE_ID_COUNT).withdrawRoute(getHandle(word) % MAX_ROUTE_ID_COUNT);
+        clearTemplate(setId, getHandle(word));
         setState(index, UNWATCHED, 0);
         if (!isClosed) {
             withdrawalCounts.addTo(index, 1);
@@ -198,12 +204,13 @@ public final class RouteStore {
         }
     }
 
-    void handleVerdict(int index, int routeId, byte code, int leaker) {
-        int state = getState(words.get(index));
-        setState(index, DECIDED, routeId);
+    void handleVerdict(int index, byte code, int leaker) {
+        long word = words.get(index);
+        int state = getState(word);
+        setState(index, DECIDED, getHandle(word));
         // With these two codes, the verifier may not watch the route.
         if (state == PENDING_ON_NEW_PATH && code != RouteVerdict.MALFORMED && code != RouteVerdict.NOT_EVALUATED) {
-            sets.setTemplateRouteId(getWatchedSetId(index), routeId);
+            sets.setTemplate(getWatchedSetId(index), getHandle(word));
         }
         owner.onVerdict(index, code, leaker, state != DECIDED);
     }
@@ -212,16 +219,16 @@ public final class RouteStore {
         return watchedSetIds.isEmpty() ? getSetId(index) : watchedSetIds.getOrDefault(index, getSetId(index));
     }
 
-    private void clearTemplate(int setId, int routeId) {
-        if (sets.getTemplateRouteId(setId) == routeId) {
-            sets.setTemplateRouteId(setId, ABSENT);
+    private void clearTemplate(int setId, int handle) {
+        if (sets.getTemplate(setId) == handle) {
+            sets.setTemplate(setId, ABSENT);
         }
     }
 
-    private void setState(int index, int state, int routeId) {
+    private void setState(int index, int state, int handle) {
         long word = words.get(index);
         connection.pendingWeight += getWeight(state) - getWeight(getState(word));
-        words.set(index, (word & ~0xFFFF_FFFFL) | (long) state << STATE_SHIFT | routeId);
+        words.set(index, (word & ~0xFFFF_FFFFL) | (long) state << STATE_SHIFT | handle);
     }
 
     private static int getWeight(int state) {
@@ -232,7 +239,7 @@ public final class RouteStore {
         return (int) word >>> STATE_SHIFT;
     }
 
-    private static int getRouteId(long word) {
+    private static int getHandle(long word) {
         return (int) word & ((1 << STATE_SHIFT) - 1);
     }
 

@@ -29,8 +29,12 @@ final class RouterChannelHandler extends ChannelInboundHandlerAdapter {
     private byte[] remainder = ByteArrays.EMPTY_ARRAY;
 
     private int remainderLength;
-    private boolean hasBacklog;
-    private boolean isReading = true;
+
+    /** The size of the next read if that is a turn, and otherwise 0. */
+    private int turnBytes;
+
+    private boolean awaitsTurn;
+    private boolean isWindowOpen = true;
 
     RouterChannelHandler(RouterConnection connection, RouterLoop loop) {
         this.connection = connection;
@@ -44,7 +48,7 @@ final class RouterChannelHandler extends ChannelInboundHandlerAdapter {
             return new MaxMessageHandle() {
                 @Override
                 public int guess() {
-                    return loop.getReadSize();
+                    return turnBytes == 0 ? loop.getReadSize() : turnBytes;
                 }
             };
         }
@@ -67,7 +71,13 @@ final class RouterChannelHandler extends ChannelInboundHandlerAdapter {
         ByteBuf bytes = (ByteBuf) received;
         try {
             if (!connection.isClosed()) {
-                setBacklog(!bytes.isWritable());
+                if (bytes.readableBytes() >= RouterLoop.SMALL_READ_BYTES && !awaitsTurn) {
+                    awaitsTurn = true;
+                    if (!loop.addBacklog(this)) {
+                        updateAutoRead();
+                    }
+                }
+                turnBytes = 0;
                 readInput(bytes);
             }
         } finally {
@@ -96,15 +106,22 @@ final class RouterChannelHandler extends ChannelInboundHandlerAdapter {
         remainder = newRemainder;
     }
 
-    private void setBacklog(boolean isFullRead) {
-        loop.changeBacklogCount(Boolean.compare(isFullRead, hasBacklog));
-        hasBacklog = isFullRead;
+    void startTurn(int byteCount) {
+        turnBytes = byteCount;
+        awaitsTurn = false;
+        updateAutoRead();
     }
 
-    void setReading(boolean mayRead) {
-        if (mayRead != isReading) {
-            isReading = mayRead;
-            getChannel().config().setAutoRead(mayRead);
+    void setWindowOpen(boolean isOpen) {
+        if (isOpen != isWindowOpen) {
+            isWindowOpen = isOpen;
+            updateAutoRead();
+        }
+    }
+
+    private void updateAutoRead() {
+        if (getChannel().isOpen()) {
+            getChannel().config().setAutoRead(isWindowOpen && !awaitsTurn);
         }
     }
 
@@ -131,7 +148,6 @@ final class RouterChannelHandler extends ChannelInboundHandlerAdapter {
 
     @Override
     public void channelInactive(ChannelHandlerContext context) {
-        setBacklog(false);
         connection.endSession("the connection ended", Unpooled.EMPTY_BUFFER);
     }
 

@@ -22,7 +22,10 @@ import org.jspecify.annotations.Nullable;
  */
 public abstract class RouterConnection {
     /** One loop feeds all partitions of a connection, so more of them would mainly make the batches smaller. */
-    private static final int MAX_PARTITION_COUNT = 8;
+    static final int MAX_PARTITION_COUNT = 8;
+
+    /** A smaller connection uses one partition, whose fixed cost for each read and in memory it then has only once. */
+    private static final int MIN_SPREAD_ROUTE_COUNT = 1 << 14;
 
     /** An allowance for the objects and the buffers of a connection without routes. */
     private static final int FIXED_BYTES = 1 << 14;
@@ -58,7 +61,7 @@ public abstract class RouterConnection {
         VerifierClient client = router.context.verifier().createClient(router.describeSession());
         List<EventLoop> eventLoops = router.context.verifier().getEventLoops();
         partitions = new PartitionSession[Math.min(eventLoops.size(), MAX_PARTITION_COUNT)];
-        int firstLoopIndex = router.getAddress().hashCode() * partitions.length;
+        int firstLoopIndex = router.getAddress().hashCode();
         for (int index = 0; index < partitions.length; index++) {
             EventLoop eventLoop = eventLoops.get(Math.floorMod(firstLoopIndex + index, eventLoops.size()));
             partitions[index] = new PartitionSession(this, client, eventLoop);
@@ -139,8 +142,13 @@ public abstract class RouterConnection {
         return router.context;
     }
 
-    final PartitionSession getPartition(long fieldHash) {
-        return partitions[(int) (((fieldHash >>> 32) * partitions.length) >>> 32)];
+    /** Returns the index of the partition for a new path. */
+    final int selectPartition(long fieldHash) {
+        return routeCount < MIN_SPREAD_ROUTE_COUNT ? 0 : (int) (((fieldHash >>> 32) * partitions.length) >>> 32);
+    }
+
+    final PartitionSession getPartition(int index) {
+        return partitions[index];
     }
 
     final boolean isClosed() {
@@ -275,14 +283,9 @@ public abstract class RouterConnection {
             int weight = pendingWeight + unappliedWordCount / WORDS_PER_WEIGHT;
             getContext().loop().changeWeight(reportedWeight, weight);
             reportedWeight = weight;
-            channelHandler.setReading(getContext().loop().mayRead(weight));
+            channelHandler.setWindowOpen(getContext().loop().mayRead(weight));
             checkMemoryLimit();
         }
-    }
-
-    /** Ends the session for a reason outside its messages. */
-    protected void resetSession(String cause) {
-        endSession(cause, Unpooled.EMPTY_BUFFER);
     }
 
     final void handleFailure(Throwable failure) {

@@ -1,55 +1,60 @@
 package org.hopproof.router.session;
 
 import io.netty.channel.Channel;
-import io.netty.channel.group.ChannelGroup;
-import io.netty.channel.group.DefaultChannelGroup;
-import io.netty.util.NetUtil;
 import java.io.IOException;
 import java.net.InetAddress;
-import java.net.InetSocketAddress;
-import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Function;
+import java.util.function.Predicate;
 import org.hopproof.net.Address;
-import org.hopproof.net.Transport;
 
-/** The listening sockets of a {@code [[bgp]]} or {@code [[bmp]]} table. Admits only configured routers. Thread-safe. */
-public final class RouterListener implements AutoCloseable {
-    private final String protocol;
-    private final Map<InetAddress, ConfiguredRouter> routers = new LinkedHashMap<>();
-    private final ChannelGroup channels;
-    private final List<Address> addresses = new ArrayList<>();
-    private final WarningLog warnings;
+/**
+ * A {@code [[bgp]]} or {@code [[bmp]]} table: its sockets and its routers. A router in a subnet is known from its first
+ * connection until a reload finds it without one. Thread-safe, but only {@link #getStatuses} may be called on an event loop.
+ */
+public final class RouterListener implements ReloadableListener {
+    /** What a listener needs from its protocol. Called under the listener's lock, from any thread. */
+    @FunctionalInterface
+    public interface Protocol {
+        RouterConnection createConnection(ConfiguredRouter router);
 
-    private RouterListener(String protocol, ListenerSettings settings, RouterContext context) {
-        this.protocol = protocol;
-        for (String router : settings.routers()) {
-            InetAddress address = NetUtil.createInetAddressFromIpAddressString(router);
-            routers.put(address, new ConfiguredRouter(protocol, address, settings, context));
-        }
-        channels = new DefaultChannelGroup(context.getEventLoop(), true);
-        warnings = new WarningLog(context.log());
+        /** Precedes the router's first connection. */
+        default void addRouter(ConfiguredRouter router) {}
+
+        /** Follows the router's last connection. */
+        default void removeRouter(ConfiguredRouter router) {}
     }
 
-    /** Binds the configured addresses, or else {@code defaultAddresses}. */
+    /** Bounds what the addresses of a subnet can make the node remember. */
+    static final int MAX_ROUTER_COUNT = 16_384;
+
+    private final String protocolName;
+    private final Protocol protocol;
+    private final RouterContext context;
+    private final RouterSockets sockets;
+
+    /** Its lock is never held while waiting for the event loop, which takes it. */
+    private final Map<InetAddress, ConfiguredRouter> routers = new LinkedHashMap<>();
+
+    private volatile ListenerSettings settings;
+
+    private RouterListener(String protocolName, ListenerSettings settings, RouterContext context, Protocol protocol) {
+        this.protocolName = protocolName;
+        this.settings = settings;
+        this.context = context;
+        this.protocol = protocol;
+        sockets = new RouterSockets(
+                protocolName, settings.createAccess(), context.getEventLoop(), context.log(), this::startConnection);
+    }
+
     public static RouterListener start(
-            String protocol,
-            ListenerSettings settings,
-            List<Address> defaultAddresses,
-            RouterContext context,
-            Function<ConfiguredRouter, RouterConnection> connectionFactory)
+            String protocolName, ListenerSettings settings, RouterContext context, Protocol protocol)
             throws IOException {
-        RouterListener listener = new RouterListener(protocol, settings, context);
-        List<Address> configured = settings.listen();
+        RouterListener listener = new RouterListener(protocolName, settings, context, protocol);
         try {
-            for (Address address : configured == null ? defaultAddresses : configured) {
-                Channel server = Transport.listen(
-                        context.getEventLoop(), address, channel -> listener.admitRouter(channel, connectionFactory));
-                listener.channels.add(server);
-                listener.addresses.add(Address.of((InetSocketAddress) server.localAddress()));
-            }
+            listener.updateRouters();
+            listener.bindAddresses();
         } catch (IOException e) {
             listener.close();
             throw e;
@@ -57,32 +62,85 @@ public final class RouterListener implements AutoCloseable {
         return listener;
     }
 
-    private void admitRouter(Channel channel, Function<ConfiguredRouter, RouterConnection> connectionFactory) {
-        InetAddress source = ((InetSocketAddress) channel.remoteAddress()).getAddress();
-        ConfiguredRouter router = routers.get(source);
-        if (router != null) {
-            channels.add(channel);
-            channel.pipeline().addLast(connectionFactory.apply(router).getChannelHandler());
-        } else {
-            warnings.logWarning(
-                    protocol, "refused a connection from " + NetUtil.toAddressString(source) + ": not in routers");
-            channel.close();
+    @Override
+    public ListenerSettings getSettings() {
+        return settings;
+    }
+
+    @Override
+    public void applySettings(ListenerSettings newSettings) throws IOException {
+        sockets.setAccess(newSettings.createAccess());
+        settings = newSettings;
+        sockets.retainAddresses(newSettings.resolveAddresses());
+        updateRouters();
+    }
+
+    @Override
+    public void bindAddresses() throws IOException {
+        sockets.bindAddresses(settings.resolveAddresses());
+    }
+
+    private void updateRouters() {
+        RouterAddresses addresses = RouterAddresses.parse(settings.routers());
+        synchronized (routers) {
+            removeRouters(router -> !addresses.getSingleAddresses().contains(router.getAddress())
+                    && !(addresses.contains(router.getAddress()) && router.socketCount.get() > 0));
+            addresses.getSingleAddresses().forEach(this::findOrAddRouter);
+            routers.values().forEach(router -> router.settings = settings);
         }
     }
 
-    /** Returns the bound addresses, in the order of the settings. */
+    private ConfiguredRouter findOrAddRouter(InetAddress address) {
+        return routers.computeIfAbsent(address, absentAddress -> {
+            ConfiguredRouter router = new ConfiguredRouter(protocolName, address, settings, context);
+            protocol.addRouter(router);
+            return router;
+        });
+    }
+
+    private void removeRouters(Predicate<ConfiguredRouter> filter) {
+        for (ConfiguredRouter router : routers.values().stream().filter(filter).toList()) {
+            routers.remove(router.getAddress());
+            protocol.removeRouter(router);
+        }
+    }
+
+    private void startConnection(Channel channel) {
+        InetAddress source = RouterSockets.getSource(channel);
+        synchronized (routers) {
+            if (routers.size() >= MAX_ROUTER_COUNT && !routers.containsKey(source)) {
+                sockets.refuseConnection(
+                        channel,
+                        "the listener knows " + MAX_ROUTER_COUNT + " routers; a reload forgets those without a session");
+                return;
+            }
+            ConfiguredRouter router = findOrAddRouter(source);
+            // Counted under the lock and before the session starts, so that a reload never forgets a connected router.
+            router.socketCount.incrementAndGet();
+            channel.closeFuture().addListener(closed -> router.socketCount.decrementAndGet());
+            channel.pipeline().addLast(protocol.createConnection(router).getChannelHandler());
+        }
+    }
+
+    /** Returns the bound addresses. */
     public List<Address> getAddresses() {
-        return List.copyOf(addresses);
+        return sockets.getAddresses();
     }
 
-    /** Returns a snapshot of each configured router, connected or not. Does not wait for an event loop. */
+    /** Returns a snapshot of each known router, connected or not. Does not wait for an event loop. */
     public List<RouterStatus> getStatuses() {
-        return routers.values().stream().map(ConfiguredRouter::getStatus).toList();
+        List<ConfiguredRouter> knownRouters;
+        synchronized (routers) {
+            knownRouters = List.copyOf(routers.values());
+        }
+        return knownRouters.stream().map(ConfiguredRouter::getStatus).toList();
     }
 
-    /** Closes the sockets and every session. Must not be called on an event loop. */
     @Override
     public void close() {
-        channels.close().awaitUninterruptibly();
+        sockets.close();
+        synchronized (routers) {
+            removeRouters(router -> true);
+        }
     }
 }

@@ -1,5 +1,11 @@
 package org.hopproof.router.session;
 
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import io.netty.channel.EventLoop;
 import org.hopproof.formats.bgp.UpdateParser;
 
@@ -7,9 +13,10 @@ import org.hopproof.formats.bgp.UpdateParser;
  * What the connections on one event loop share: scratch space, and the division of the loop's time and of the verifier's
  * window among them. Confined to that loop.
  *
- * <p><b>Time.</b> Each poll gives every readable socket one read, which is applied at once. The connections with a backlog
- * divide {@link #ROUND_BYTES}, so a round stays short however many they are, and any other connection waits for one round at
- * most. A backlog stays in its socket, where TCP slows the router.
+ * <p><b>Time.</b> Each poll gives every readable socket one read, which is applied at once. A connection with a large read may have a
+ * backlog, and waits in a queue of which only a few get a read in each poll. So a round stays short however many routers flood,
+ * their reads stay large, and any other router waits for one round at most. A backlog stays in its socket, where TCP slows the
+ * router.
  *
  * <p><b>Window.</b> The routes that await a verdict have a weight. Once the sum fills the window, only the connections below an
  * equal share of it are read.
@@ -24,11 +31,16 @@ public final class RouterLoop {
     /** The window grows with this many partitions. Beyond that, routes queue so long that some miss their deadline. */
     private static final int MAX_WINDOW_PARTITION_COUNT = 3;
 
-    /** About 350 routes, or a third of a millisecond. */
+    /** What the backlogs get in one round: about 350 routes, or half a millisecond. */
     private static final int ROUND_BYTES = 1 << 17;
 
-    /** A smaller read would cost more in system calls than in routes. */
-    private static final int MIN_READ_BYTES = 1 << 11;
+    private static final int MAX_TURN_COUNT = 4;
+
+    /** The size of a read outside a turn, while any connection has a backlog. */
+    static final int SMALL_READ_BYTES = 1 << 13;
+
+    /** So many tasks for another loop go together, since waking it costs as much as a small read. */
+    private static final int MAX_OUTBOX_SIZE = 64;
 
     /** For the message that is being applied. */
     public final UpdateParser parser = new UpdateParser();
@@ -42,8 +54,10 @@ public final class RouterLoop {
     /** The connections with a weight. */
     private int waitingCount;
 
-    /** The connections whose last read filled its buffer. */
-    private int backlogCount;
+    private final ArrayDeque<RouterChannelHandler> backlogs = new ArrayDeque<>();
+    private final Map<EventLoop, List<Runnable>> outboxes = new IdentityHashMap<>();
+    private boolean isTurnScheduled;
+    private boolean isFlushScheduled;
 
     RouterLoop(EventLoop eventLoop, int partitionCount) {
         this.eventLoop = eventLoop;
@@ -58,12 +72,54 @@ public final class RouterLoop {
         return inputBuffer;
     }
 
+    /** Returns the size of a read outside a turn. */
     int getReadSize() {
-        return Math.max(MIN_READ_BYTES, ROUND_BYTES / Math.max(1, backlogCount));
+        return isTurnScheduled ? SMALL_READ_BYTES : ROUND_BYTES;
     }
 
-    void changeBacklogCount(int difference) {
-        backlogCount += difference;
+    /** Returns whether the turn comes before the next poll, so that the socket need not be paused. */
+    boolean addBacklog(RouterChannelHandler handler) {
+        backlogs.add(handler);
+        scheduleTurns();
+        return backlogs.size() <= MAX_TURN_COUNT;
+    }
+
+    private void scheduleTurns() {
+        if (!isTurnScheduled && !backlogs.isEmpty() && !eventLoop.isShuttingDown()) {
+            isTurnScheduled = true;
+            // A scheduled task, unlike an executed one, runs only once between two polls.
+            eventLoop.schedule(this::grantTurns, 0, TimeUnit.NANOSECONDS);
+        }
+    }
+
+    private void grantTurns() {
+        isTurnScheduled = false;
+        int turnCount = Math.min(backlogs.size(), MAX_TURN_COUNT);
+        for (int count = 0; count < turnCount; count++) {
+            backlogs.remove().startTurn(ROUND_BYTES / turnCount);
+        }
+        scheduleTurns();
+    }
+
+    /** Runs {@code task} on {@code target}, in the order of these calls, and at the latest after the present round of reads. */
+    void sendTask(EventLoop target, Runnable task) {
+        List<Runnable> outbox = outboxes.computeIfAbsent(target, absentTarget -> new ArrayList<>());
+        outbox.add(task);
+        if (outbox.size() == MAX_OUTBOX_SIZE) {
+            flushOutbox(target, outbox);
+        } else if (!isFlushScheduled) {
+            isFlushScheduled = true;
+            RouterContext.executeTask(eventLoop, () -> {
+                isFlushScheduled = false;
+                outboxes.forEach(RouterLoop::flushOutbox);
+            });
+        }
+    }
+
+    private static void flushOutbox(EventLoop target, List<Runnable> outbox) {
+        List<Runnable> tasks = List.copyOf(outbox);
+        outbox.clear();
+        tasks.forEach(task -> RouterContext.executeTask(target, task));
     }
 
     void changeWeight(int oldWeight, int newWeight) {

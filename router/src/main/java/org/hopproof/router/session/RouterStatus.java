@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param since when {@code isEstablished} last changed, or else when the listener started
  * @param lostSessionCount the established sessions that have ended since the listener started
  * @param firstAsMismatchCount the BMP updates since then that got no verdict, because their first AS is not the peer
+ * @param memoryResetCount the sessions since then that the node has closed, because its routers' tables were at their limit
  * @param routeCount the watched routes
  * @param warning a clause without its subject, if the session is of no use as it is
  * @param neighbors the neighbors from which the router holds a route, ordered by ASN
@@ -26,6 +27,7 @@ public record RouterStatus(
         Instant since,
         long lostSessionCount,
         long firstAsMismatchCount,
+        long memoryResetCount,
         long routeCount,
         @Nullable String warning,
         List<Neighbor> neighbors) {

@@ -327,6 +327,27 @@ class BgpSessionTest extends BgpSessionTestBase {
     }
 
     @Test
+    void aTableThatGrowsOntoFurtherPartitionsKeepsItsTemplatesAndWithdrawals() {
+        TestRouter router = establish(ALL, ALL);
+        int routeCount = 30_000;
+        for (int pathId = 1; pathId <= 2; pathId++) {
+            StringBuilder table = new StringBuilder();
+            for (int index = 0; index < routeCount; index++) {
+                table.append(encodeUpdate("", encodePath(7, 100 + index), encodeInts(pathId) + "20" + encodeInts(index)));
+            }
+            exchange(router, table.toString());
+        }
+        assertThat(verifier.getSessionCount()).isEqualTo(2);
+        assertThat(verifier.alikeCount).isEqualTo(routeCount);
+
+        router.send(IntStream.range(1, 2 * routeCount)
+                .mapToObj(number -> encodeUpdate(encodeInts(1 + number % 2) + "20" + encodeInts(number / 2), "", ""))
+                .collect(Collectors.joining()));
+
+        assertThat(verifier.getWatchedRoutes()).containsExactly("0.0.0.0/32 7 100");
+    }
+
+    @Test
     void returnsTheLatestRouteOfEachPrefixWhereverTheReadsEnd() {
         TestRouter candidates = establish(ALL, 0);
         TestRouter verdicts = establish(0, ALL);
@@ -391,7 +412,7 @@ class BgpSessionTest extends BgpSessionTestBase {
 
     @Test
     void boundsTheMemoryOfAllRoutersTogether() {
-        String table = encodeTable(2500, encodeAttribute(0xC0, 99, "00".repeat(4000)));
+        String table = encodeTable(3000, encodeAttribute(0xC0, 99, "00".repeat(4000)));
         TestRouter first = establish(ALL, ALL);
         assertThat(exchange(first, table)).isEmpty();
         assertThat(exchange(first, table)).as("replacements free their memory").isEmpty();

@@ -1,5 +1,6 @@
 package org.hopproof.router.bgp;
 
+import org.hopproof.router.session.RouterListener;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.hopproof.formats.bgp.TestMessages.*;
 
@@ -19,19 +20,20 @@ class BgpSpeakerTest extends BgpSessionTestBase {
         try (Transport transport = new Transport("test", 1, Transport.Interceptor.NONE)) {
             BgpSpeaker speaker =
                     new BgpSpeaker(RouterContext.create(verifier, transport, memory, NOPLogger.NOP_LOGGER));
+            List<RouterListener> listeners = new ArrayList<>();
             for (String address : List.of("192.0.2.10", "192.0.2.11")) {
-                speaker.startListener(
-                                BgpSettings.of(ASN, List.of(new Address("127.0.0.1", 0)), List.of(address)),
-                                router -> routers.add(new TestRouter(
-                                        new BgpSession(settings, configuredRouter, (RouterState) router))))
-                        .close();
+                listeners.add(speaker.startListener(
+                        BgpSettings.of(ASN, List.of(new Address("127.0.0.1", 0)), List.of(address)),
+                        router -> routers.add(
+                                new TestRouter(new BgpSession(settings, configuredRouter, (RouterState) router)))));
             }
+            for (TestRouter router : routers) {
+                exchange(router, encodeOpen(createOpen(ASN, ALL, ALL)) + KEEPALIVE);
+            }
+            exchange(routers.get(0), ROUTE);
+            assertThat(exchange(routers.get(1), LEAK)).isEmpty();
+            assertThat(exchange(routers.get(1), ROUTE)).containsExactly(ALTERNATIVE, REJECTION);
+            listeners.forEach(RouterListener::close);
         }
-        for (TestRouter router : routers) {
-            exchange(router, encodeOpen(createOpen(ASN, ALL, ALL)) + KEEPALIVE);
-        }
-        exchange(routers.get(0), ROUTE);
-        assertThat(exchange(routers.get(1), LEAK)).isEmpty();
-        assertThat(exchange(routers.get(1), ROUTE)).containsExactly(ALTERNATIVE, REJECTION);
     }
 }

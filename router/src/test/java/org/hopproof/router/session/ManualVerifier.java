@@ -75,7 +75,11 @@ public final class ManualVerifier implements Verifier {
 
         @Override
         public ScheduledFuture<?> schedule(Runnable task, long delay, TimeUnit unit) {
-            timerTasks.add(task);
+            if (delay == 0) {
+                task.run();
+            } else {
+                timerTasks.add(task);
+            }
             return null;
         }
     }
@@ -186,6 +190,10 @@ public final class ManualVerifier implements Verifier {
             session.listener.onFlush();
         }
         isReporting = false;
+    }
+
+    public int getSessionCount() {
+        return sessions.size();
     }
 
     public void abortFirstSession() {
