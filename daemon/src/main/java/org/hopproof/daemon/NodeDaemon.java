@@ -1,9 +1,8 @@
 package org.hopproof.daemon;
 
-import java.nio.file.Path;
-import org.hopproof.net.Json;
 import java.io.Closeable;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Objects;
@@ -25,6 +24,7 @@ import org.hopproof.log.client.RemoteLogClient;
 import org.hopproof.log.directory.Federation;
 import org.hopproof.net.Environment;
 import org.hopproof.net.Identity;
+import org.hopproof.net.Json;
 import org.hopproof.net.Transport;
 import org.hopproof.node.Host;
 import org.hopproof.node.HostSettings;

@@ -48,7 +48,8 @@ public final class ReloadSocket implements Closeable {
 
     /** The caller must be the one node that runs from {@code configFile}, since the socket of an earlier one is replaced. */
     public static ReloadSocket start(Path configFile, Handler handler) throws IOException {
-        ReloadSocket socket = new ReloadSocket(resolveFile(configFile), ServerSocketChannel.open(StandardProtocolFamily.UNIX));
+        ReloadSocket socket =
+                new ReloadSocket(resolveFile(configFile), ServerSocketChannel.open(StandardProtocolFamily.UNIX));
         try {
             Files.deleteIfExists(socket.file);
             socket.server.bind(UnixDomainSocketAddress.of(socket.file));

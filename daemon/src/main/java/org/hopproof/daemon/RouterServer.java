@@ -1,24 +1,21 @@
 package org.hopproof.daemon;
 
+import java.io.IOException;
 import java.net.Socket;
 import java.util.ArrayList;
 import java.util.HashSet;
-import java.util.Optional;
-import java.util.Set;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
-import org.hopproof.net.Address;
-import org.hopproof.router.enforcement.Enforcement;
-import org.hopproof.router.session.ListenerSettings;
-import org.hopproof.router.session.ReloadableListener;
-import java.io.IOException;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.IntFunction;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.hopproof.core.BadInputException;
 import org.hopproof.core.path.Asn;
+import org.hopproof.net.Address;
 import org.hopproof.net.Transport;
 import org.hopproof.node.Host;
 import org.hopproof.node.Node;
@@ -27,10 +24,13 @@ import org.hopproof.router.bgp.BgpSpeaker;
 import org.hopproof.router.bmp.BmpListener;
 import org.hopproof.router.bmp.BmpSettings;
 import org.hopproof.router.enforcement.EnforcedRouter;
+import org.hopproof.router.enforcement.Enforcement;
 import org.hopproof.router.facts.FilterSource;
 import org.hopproof.router.facts.FilteringRouter;
 import org.hopproof.router.rtr.RtrListener;
 import org.hopproof.router.rtr.RtrSettings;
+import org.hopproof.router.session.ListenerSettings;
+import org.hopproof.router.session.ReloadableListener;
 import org.hopproof.router.session.RouterContext;
 import org.hopproof.router.session.RouterListener;
 import org.hopproof.router.session.RouterMemory;
@@ -84,7 +84,7 @@ public final class RouterServer implements AutoCloseable {
         addedTables.addAll(config.bmp);
         addedTables.addAll(config.rtr);
         checkAddresses(addedTables);
-        for (ReloadableListener listener : listeners) {
+        for (ReloadableListener listener : List.copyOf(listeners)) {
             Optional<ListenerSettings> table =
                     addedTables.stream().filter(listener::canApply).findFirst();
             if (table.isPresent()) {
@@ -124,7 +124,8 @@ public final class RouterServer implements AutoCloseable {
             }
             try (Socket probe = new Socket()) {
                 probe.setReuseAddress(true);
-                probe.bind(new Address(address.host(), boundPorts.contains(address.port()) ? 0 : address.port()).resolve());
+                probe.bind(new Address(address.host(), boundPorts.contains(address.port()) ? 0 : address.port())
+                        .resolve());
             } catch (IOException e) {
                 throw new IOException("cannot listen on " + address + ": " + e.getMessage(), e);
             }
@@ -172,7 +173,8 @@ public final class RouterServer implements AutoCloseable {
 
     public List<RouterStatus> getStatuses() {
         return listeners.stream()
-                .flatMap(listener -> listener instanceof RouterListener routers ? routers.getStatuses().stream() : Stream.empty())
+                .flatMap(listener ->
+                        listener instanceof RouterListener routers ? routers.getStatuses().stream() : Stream.empty())
                 .toList();
     }
 

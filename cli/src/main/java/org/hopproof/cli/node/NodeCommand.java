@@ -1,6 +1,5 @@
 package org.hopproof.cli.node;
 
-import org.hopproof.daemon.ReloadSocket;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
@@ -10,6 +9,7 @@ import java.util.concurrent.CompletionException;
 import org.hopproof.daemon.NodeConfig;
 import org.hopproof.daemon.NodeDaemon;
 import org.hopproof.daemon.NodeSupervisor;
+import org.hopproof.daemon.ReloadSocket;
 import org.hopproof.daemon.warmup.WarmUp;
 import org.hopproof.net.Environment;
 import org.hopproof.net.TaskGuard;

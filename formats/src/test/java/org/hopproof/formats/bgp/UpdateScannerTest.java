@@ -77,7 +77,7 @@ class UpdateScannerTest {
                     recognizedCount++;
                     assertThat(listScannedRoutes(known)).isEqualTo(parsed);
                 } else if (!parsed.isEmpty()) {
-                    attributesByDigest.put(getDigest(), parsed.get(0).split("\\|")[0]);
+                    attributesByDigest.put(getDigest(), parsed.get(0).split("\\|", -1)[0]);
                 }
             }
         }

@@ -128,7 +128,10 @@ final class Metrics {
                 "BMP sessions that have carried no route that can be verified.",
                 routers.unverifiedCount());
         series.addCounter("router_sessions_lost", "Established sessions that ended.", routers.lostSessionCount());
-        series.addCounter("router_memory_resets", "Sessions closed at the memory limit of the routers' tables.", routers.memoryResetCount());
+        series.addCounter(
+                "router_memory_resets",
+                "Sessions closed at the memory limit of the routers' tables.",
+                routers.memoryResetCount());
         series.addCounter(
                 "first_as_mismatches",
                 "BMP updates that do not start with their peer.",

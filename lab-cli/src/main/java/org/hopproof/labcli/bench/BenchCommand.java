@@ -24,6 +24,7 @@ import picocli.CommandLine.Spec;
             AdoptionCommand.class,
             InterfacesCommand.class,
             ChangesCommand.class,
+            LargeRouterCommand.class,
             CollusionCommand.class,
             FaultsCommand.class,
             HostOverloadCommand.class,

@@ -26,6 +26,9 @@ import picocli.CommandLine.Spec;
         name = "interfaces",
         description = "A full table through BGP, BMP, an HTTP batch, an MRT file, a real BIRD and a stream.")
 final class InterfacesCommand implements Callable<Integer> {
+    static final String LATENCY_HEADER =
+            "latency                       samples  median ms     p99 ms   p99.9 ms     max ms";
+
     private static final int MAX_RATE = 10_000_000;
 
     @Spec
@@ -130,7 +133,7 @@ final class InterfacesCommand implements Callable<Integer> {
                     row.missedCount(),
                     row.wrongCount());
         }
-        output.println("latency                       samples  median ms     p99 ms   p99.9 ms     max ms");
+        output.println(LATENCY_HEADER);
         for (InterfaceReport.Row row : report.interfaces()) {
             if (row.latency() != null) {
                 printLatencies(row.name(), row.latency(), output);
@@ -151,7 +154,7 @@ final class InterfacesCommand implements Callable<Integer> {
         }
     }
 
-    private static void printLatencies(String name, Latencies latencies, PrintWriter output) {
+    static void printLatencies(String name, Latencies latencies, PrintWriter output) {
         output.printf(
                 Locale.ROOT,
                 "%-27s %,9d %,10.1f %,10.1f %,10.1f %,10.1f%n",

@@ -33,8 +33,6 @@ public final class JvmOptions {
     /** A directory entry in a mirror or a replica, with the log entries that built it. */
     private static final long HEAP_PER_LISTED_ASN = 8 * 1024;
 
-    private static final int DEDICATED_GIB_PER_CORE = 4;
-
     // As in the launcher script.
     private static final int MIN_MULTICORE_COUNT = 4;
     private static final int MIN_LARGE_JIT_COUNT = 8;
@@ -97,7 +95,7 @@ public final class JvmOptions {
     static List<String> createDedicatedCommand(LabOptions options) throws IOException {
         int coreCount = options.dedicatedCoreCount;
         List<String> command = new ArrayList<>(createCommand(ProcessKind.HOST, 1, 0, coreCount, false, options));
-        command.add(1, "-XX:MaxRAM=" + coreCount * DEDICATED_GIB_PER_CORE + "g");
+        command.add(1, "-XX:MaxRAM=" + coreCount * options.dedicatedGibPerCore + "g");
         if (coreCount < MIN_MULTICORE_COUNT) {
             command.addAll(0, List.of("env", "MALLOC_ARENA_MAX=2"));
         }

@@ -29,6 +29,9 @@ public final class LabOptions {
     /** If not 0, the last host is pinned to this many cores and sizes its heap as on a machine of its own. */
     public int dedicatedCoreCount;
 
+    /** The memory of that host's machine for each of its cores. */
+    public int dedicatedGibPerCore = 4;
+
     /** Whether hosts compile their hot path before they report ready. */
     public boolean hasWarmUp = true;
 

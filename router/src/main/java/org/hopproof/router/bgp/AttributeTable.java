@@ -1,15 +1,15 @@
 package org.hopproof.router.bgp;
 
-import org.hopproof.router.session.PagedIntArray;
-import it.unimi.dsi.fastutil.objects.ObjectArrays;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import it.unimi.dsi.fastutil.bytes.ByteArrays;
+import it.unimi.dsi.fastutil.objects.ObjectArrays;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.LongConsumer;
+import org.hopproof.router.session.PagedIntArray;
 
 /**
  * The bytes of one router's distinct {@link ReceivedAttributes}, outside the heap, where the collector neither copies nor
@@ -91,7 +91,8 @@ final class AttributeTable {
         }
         nextCachePosition = (nextCachePosition + 1) % CACHE_SIZE;
         cachedHandles[nextCachePosition] = handle;
-        cachedAttributes[nextCachePosition] = new ReceivedAttributes(copyEntry(handle, new byte[getLength(handle)], false));
+        cachedAttributes[nextCachePosition] =
+                new ReceivedAttributes(copyEntry(handle, new byte[getLength(handle)], false));
         return cachedAttributes[nextCachePosition];
     }
 

@@ -1,8 +1,5 @@
 package org.hopproof.router.bgp;
 
-import org.hopproof.core.path.Update;
-import org.hopproof.formats.bgp.UpdateParser;
-import org.hopproof.router.session.ScannedMessage;
 import io.netty.buffer.Unpooled;
 import io.netty.handler.timeout.IdleState;
 import io.netty.util.NetUtil;
@@ -11,6 +8,7 @@ import java.net.InetSocketAddress;
 import java.net.SocketAddress;
 import java.util.Objects;
 import org.hopproof.core.path.Asn;
+import org.hopproof.core.path.Update;
 import org.hopproof.formats.bgp.ByteReader;
 import org.hopproof.formats.bgp.ByteWriter;
 import org.hopproof.formats.bgp.Family;
@@ -18,8 +16,10 @@ import org.hopproof.formats.bgp.MalformedMessageException;
 import org.hopproof.formats.bgp.MessageHeader;
 import org.hopproof.formats.bgp.OpenMessage;
 import org.hopproof.formats.bgp.UpdateEncoding;
+import org.hopproof.formats.bgp.UpdateParser;
 import org.hopproof.router.session.ConfiguredRouter;
 import org.hopproof.router.session.RouterConnection;
+import org.hopproof.router.session.ScannedMessage;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -277,11 +277,13 @@ final class BgpSession extends RouterConnection {
             needsRefresh = !routerOpen.sendsEndOfRib && routerOpen.hasEnhancedRouteRefresh && receivesVerdicts();
             int awaitedFamilies = routerOpen.sendsEndOfRib || needsRefresh ? routerOpen.families : 0;
             candidates = new CandidateRoutes(asn, routerOpen.routerId, awaitedFamilies, this, router);
-            updateHandler = new UpdateHandler(candidates, encoding, asn, getContext().loop().parser);
+            updateHandler =
+                    new UpdateHandler(candidates, encoding, asn, getContext().loop().parser);
             router.setCandidateSession(this, candidates);
         }
         if (receivesVerdicts()) {
-            VerdictSender sender = new VerdictSender(getChannel(), routerOpen, new NextHops(Objects.requireNonNull(ownAddress), address));
+            VerdictSender sender = new VerdictSender(
+                    getChannel(), routerOpen, new NextHops(Objects.requireNonNull(ownAddress), address));
             if (routerOpen.isRestarting) {
                 sender.writeEndOfRib(Family.ALL_MASK);
                 sender.flush();

@@ -1,9 +1,9 @@
 package org.hopproof.router.bgp;
 
-import java.util.Map;
-import java.util.Objects;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import org.hopproof.core.path.Asn;
 import org.hopproof.net.Address;
 import org.hopproof.router.session.ListenerSettings;
@@ -34,7 +34,11 @@ public record BgpSettings(
 
     /** Creates settings without passwords. */
     public BgpSettings(
-            long asn, @Nullable List<Address> listen, List<String> routers, @Nullable Integer maxRoutes, @Nullable Long sessionAsn) {
+            long asn,
+            @Nullable List<Address> listen,
+            List<String> routers,
+            @Nullable Integer maxRoutes,
+            @Nullable Long sessionAsn) {
         this(asn, listen, routers, maxRoutes, sessionAsn, Map.of());
     }
 

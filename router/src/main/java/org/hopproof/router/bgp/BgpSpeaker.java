@@ -1,15 +1,15 @@
 package org.hopproof.router.bgp;
 
-import java.util.HashMap;
-import org.hopproof.router.session.ConfiguredRouter;
-import org.hopproof.router.session.RouterConnection;
 import java.io.IOException;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.hopproof.router.enforcement.EnforcedRouter;
 import org.hopproof.router.enforcement.EnforcementRules;
+import org.hopproof.router.session.ConfiguredRouter;
+import org.hopproof.router.session.RouterConnection;
 import org.hopproof.router.session.RouterContext;
 import org.hopproof.router.session.RouterListener;
 

@@ -1,7 +1,5 @@
 package org.hopproof.router.bgp;
 
-import org.hopproof.router.session.AttributeSets;
-import org.hopproof.router.session.PagedIntArray;
 import io.netty.util.NetUtil;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -13,6 +11,8 @@ import org.hopproof.router.enforcement.Exemption;
 import org.hopproof.router.enforcement.Mode;
 import org.hopproof.router.enforcement.PrefixKey;
 import org.hopproof.router.enforcement.RouterEnforcement;
+import org.hopproof.router.session.AttributeSets;
+import org.hopproof.router.session.PagedIntArray;
 import org.hopproof.router.session.PrefixIndex;
 import org.hopproof.router.session.RouteStore;
 import org.hopproof.router.session.RouteVerdict;
@@ -85,7 +85,8 @@ final class CandidateRoutes implements RouteStore.Owner {
     CandidateRoutes(int asn, int routerId, int awaitedFamilies, RouterConnection connection, RouterState router) {
         this.router = router;
         this.routerId = routerId;
-        attributeTable = new AttributeTable(connection.getChannel().alloc(), connection::addAttributeUsage, connection::addMemoryUsage);
+        attributeTable = new AttributeTable(
+                connection.getChannel().alloc(), connection::addAttributeUsage, connection::addMemoryUsage);
         this.connection = connection;
         encoder = new AttributeEncoder(asn, routerId);
         store = new RouteStore(connection, this);
@@ -183,7 +184,9 @@ final class CandidateRoutes implements RouteStore.Owner {
 
     /** Returns the hash of a route's AS path, or of the path that a relayed rejection is about. */
     int getPathHash(int index) {
-        return isRelayedRejection(index) ? (int) sets.getDetail(store.getSetId(index)) : encoder.hashPath(getAttributes(index));
+        return isRelayedRejection(index)
+                ? (int) sets.getDetail(store.getSetId(index))
+                : encoder.hashPath(getAttributes(index));
     }
 
     /** Returns whether {@code prefix} has an accepted eBGP route with a verdict, whose path hash passes the filter. */

@@ -1,16 +1,16 @@
 package org.hopproof.router.bgp;
 
-import java.util.function.Consumer;
-import java.util.stream.IntStream;
-import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import static org.hopproof.router.session.PrefixIndex.ABSENT;
 
 import io.netty.util.NetUtil;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 import org.hopproof.core.path.Asn;
 import org.hopproof.core.path.Update;
 import org.hopproof.formats.text.PrefixText;
@@ -186,9 +186,7 @@ final class PrefixEnforcer {
             isEnforced &= rejectedIndex != ABSENT || !alternatives.isEmpty();
         }
         boolean isRejectionSelected = isEnforced && alternatives.isEmpty();
-        if (isRejectionSelected
-                && target.mayBeFrr
-                && (!wasUnrouted || !writer.isRejectionReturned(rejectedIndex))) {
+        if (isRejectionSelected && target.mayBeFrr && (!wasUnrouted || !writer.isRejectionReturned(rejectedIndex))) {
             fibSuppression.addRoute(rejectedIndex);
         }
         if (target.isStrict) {
@@ -300,8 +298,7 @@ final class PrefixEnforcer {
         List<Alternative> alternatives = new ArrayList<>();
         for (int position = 0; position < siblings.size(); position++) {
             int index = siblings.getInt(position);
-            if ((routes.isAccepted(index) || releasedIndices.get(index))
-                    && !foreignRejections.rejectsRoute(index)) {
+            if ((routes.isAccepted(index) || releasedIndices.get(index)) && !foreignRejections.rejectsRoute(index)) {
                 Alternative alternative =
                         routes.encoder.createAlternative(index, routes.getAttributes(index), target.nextHops);
                 if (alternative == null) {
@@ -355,5 +352,4 @@ final class PrefixEnforcer {
         }
         selectedIndices.clear();
     }
-
 }

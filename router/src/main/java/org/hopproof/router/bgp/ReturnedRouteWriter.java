@@ -1,12 +1,11 @@
 package org.hopproof.router.bgp;
 
-import org.hopproof.router.session.PagedIntArray;
-
 import java.util.BitSet;
 import org.hopproof.core.path.Update;
 import org.hopproof.formats.bgp.Family;
 import org.hopproof.formats.text.PrefixText;
 import org.hopproof.router.bgp.Alternatives.Alternative;
+import org.hopproof.router.session.PagedIntArray;
 import org.hopproof.router.session.RouteVerdict;
 import org.hopproof.router.session.RouterConnection;
 
@@ -117,7 +116,8 @@ final class ReturnedRouteWriter {
     private void sendReceivedRoute(int index, int code, VerdictSender target) {
         if (states.get(index) != code) {
             int pathId = routes.prefixes.getPathId(index);
-            if (target.writeAnnouncement(prefix, pathId, code, routes.attributeTable, routes.getAttributeHandle(index))) {
+            if (target.writeAnnouncement(
+                    prefix, pathId, code, routes.attributeTable, routes.getAttributeHandle(index))) {
                 recordRoute(index, code, target);
             } else {
                 withdrawOversizedRoute(index, routes.getAttributes(index), target);
@@ -131,8 +131,8 @@ final class ReturnedRouteWriter {
     }
 
     private void withdrawOversizedRoute(int index, ReceivedAttributes attributes, VerdictSender target) {
-        logUnreturnedRoute(
-                attributes.getLength() + " bytes of attributes exceed the message length limit; enable extended messages");
+        logUnreturnedRoute(attributes.getLength()
+                + " bytes of attributes exceed the message length limit; enable extended messages");
         sendWithdrawal(index, target);
     }
 
@@ -152,8 +152,7 @@ final class ReturnedRouteWriter {
         byte[] received = routes.getAttributes(index).copyNextHop();
         ReceivedAttributes rejection =
                 encodeRejection(index, target.nextHops.getRejectionNextHop(family, received), localPreference);
-        target.writeAnnouncement(
-                prefix, routes.prefixes.getPathId(index), code, rejection);
+        target.writeAnnouncement(prefix, routes.prefixes.getPathId(index), code, rejection);
         states.set(index, encodeRejectionState(index));
         byte[] secondNextHop = target.mayBeFrr ? target.nextHops.findSecondRejectionNextHop(family, received) : null;
         if (secondNextHop == null) {

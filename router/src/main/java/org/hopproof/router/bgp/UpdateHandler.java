@@ -1,9 +1,5 @@
 package org.hopproof.router.bgp;
 
-import org.hopproof.formats.bgp.PrefixList;
-import org.hopproof.formats.bgp.UpdateScanner;
-import org.hopproof.router.session.AttributeSets;
-import org.hopproof.router.session.ScannedMessage;
 import org.hopproof.core.path.Role;
 import org.hopproof.core.path.Update;
 import org.hopproof.formats.bgp.AttributeType;
@@ -11,9 +7,13 @@ import org.hopproof.formats.bgp.ByteReader;
 import org.hopproof.formats.bgp.ByteWriter;
 import org.hopproof.formats.bgp.Family;
 import org.hopproof.formats.bgp.PathAttributes;
+import org.hopproof.formats.bgp.PrefixList;
 import org.hopproof.formats.bgp.Rejections;
 import org.hopproof.formats.bgp.UpdateEncoding;
 import org.hopproof.formats.bgp.UpdateParser;
+import org.hopproof.formats.bgp.UpdateScanner;
+import org.hopproof.router.session.AttributeSets;
+import org.hopproof.router.session.ScannedMessage;
 import org.jspecify.annotations.Nullable;
 
 /** Applies the UPDATE messages of a session to its {@link CandidateRoutes}, and decodes only attributes that are new. */

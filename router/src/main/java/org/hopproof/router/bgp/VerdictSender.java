@@ -1,15 +1,15 @@
 package org.hopproof.router.bgp;
 
 import io.netty.buffer.ByteBuf;
-import java.util.Arrays;
-import org.hopproof.formats.bgp.ByteWriter;
-import org.jspecify.annotations.Nullable;
 import io.netty.channel.Channel;
+import java.util.Arrays;
 import org.hopproof.core.path.Update;
+import org.hopproof.formats.bgp.ByteWriter;
 import org.hopproof.formats.bgp.Family;
 import org.hopproof.formats.bgp.MessageHeader;
 import org.hopproof.formats.bgp.OpenMessage;
 import org.hopproof.formats.bgp.UpdateWriter;
+import org.jspecify.annotations.Nullable;
 
 /** Writes returned routes to the session on which a router receives them. Runs on that session's event loop. */
 final class VerdictSender {

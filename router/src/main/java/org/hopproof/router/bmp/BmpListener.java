@@ -12,7 +12,6 @@ public final class BmpListener {
     private BmpListener() {}
 
     public static RouterListener start(BmpSettings settings, RouterContext context) throws IOException {
-        return RouterListener.start(
-                "BMP", settings, context, router -> new BmpSession(settings, router));
+        return RouterListener.start("BMP", settings, context, router -> new BmpSession(settings, router));
     }
 }

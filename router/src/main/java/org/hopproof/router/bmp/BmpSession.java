@@ -1,8 +1,5 @@
 package org.hopproof.router.bmp;
 
-import org.hopproof.core.path.Update;
-import org.hopproof.core.crypto.Sha256;
-import org.hopproof.router.session.ScannedMessage;
 import io.netty.buffer.Unpooled;
 import java.net.SocketAddress;
 import java.nio.charset.StandardCharsets;
@@ -10,12 +7,15 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import org.hopproof.core.crypto.Sha256;
 import org.hopproof.core.path.Asn;
+import org.hopproof.core.path.Update;
 import org.hopproof.formats.bgp.ByteReader;
 import org.hopproof.formats.bgp.MalformedMessageException;
 import org.hopproof.net.SocketTuning;
 import org.hopproof.router.session.ConfiguredRouter;
 import org.hopproof.router.session.RouterConnection;
+import org.hopproof.router.session.ScannedMessage;
 import org.jspecify.annotations.Nullable;
 
 /**

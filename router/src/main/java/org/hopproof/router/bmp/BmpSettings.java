@@ -1,10 +1,10 @@
 package org.hopproof.router.bmp;
 
-import java.util.Map;
-import java.util.Set;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import org.hopproof.core.BadInputException;
 import org.hopproof.core.path.Asn;
 import org.hopproof.net.Address;
@@ -49,7 +49,12 @@ public record BmpSettings(
 
     /** Creates settings without passwords. */
     public BmpSettings(
-            long asn, @Nullable List<Address> listen, List<String> routers, @Nullable Integer maxRoutes, List<Long> routeServers, List<String> instances) {
+            long asn,
+            @Nullable List<Address> listen,
+            List<String> routers,
+            @Nullable Integer maxRoutes,
+            List<Long> routeServers,
+            List<String> instances) {
         this(asn, listen, routers, maxRoutes, routeServers, instances, Map.of());
     }
 
@@ -60,7 +65,10 @@ public record BmpSettings(
 
     @Override
     public boolean hasSameSessionSettings(ListenerSettings other) {
-        return other instanceof BmpSettings bmp && asn == bmp.asn && Set.copyOf(routeServers).equals(Set.copyOf(bmp.routeServers)) && Set.copyOf(instances).equals(Set.copyOf(bmp.instances));
+        return other instanceof BmpSettings bmp
+                && asn == bmp.asn
+                && Set.copyOf(routeServers).equals(Set.copyOf(bmp.routeServers))
+                && Set.copyOf(instances).equals(Set.copyOf(bmp.instances));
     }
 
     public static BmpSettings of(int asn, List<Address> listen, List<String> routers) {

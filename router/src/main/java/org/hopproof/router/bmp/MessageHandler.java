@@ -1,11 +1,6 @@
 package org.hopproof.router.bmp;
 
 import java.util.Arrays;
-import org.hopproof.formats.bgp.PrefixList;
-import org.hopproof.formats.bgp.UpdateScanner;
-import org.hopproof.router.session.AttributeSets;
-import org.hopproof.router.session.ScannedMessage;
-import org.jspecify.annotations.Nullable;
 import org.hopproof.core.crypto.SecretHash;
 import org.hopproof.core.path.Asn;
 import org.hopproof.core.path.Role;
@@ -17,8 +12,13 @@ import org.hopproof.formats.bgp.MalformedMessageException;
 import org.hopproof.formats.bgp.MessageHeader;
 import org.hopproof.formats.bgp.OpenMessage;
 import org.hopproof.formats.bgp.PathIdDetector;
+import org.hopproof.formats.bgp.PrefixList;
 import org.hopproof.formats.bgp.RouteDecoder;
 import org.hopproof.formats.bgp.UpdateParser;
+import org.hopproof.formats.bgp.UpdateScanner;
+import org.hopproof.router.session.AttributeSets;
+import org.hopproof.router.session.ScannedMessage;
+import org.jspecify.annotations.Nullable;
 
 /** Applies the messages of a BMP session to its {@link MonitoredPeer peers}, and decodes only attributes that are new. */
 final class MessageHandler {
@@ -85,7 +85,8 @@ final class MessageHandler {
         if (!peer.isWatched(update.getFamily(), isPostPolicy())) {
             return false;
         }
-        int setId = peer.getStore(update.getFamily()).getSets().findSet(update, getContext(peer, update.isMultiprotocol()));
+        int setId =
+                peer.getStore(update.getFamily()).getSets().findSet(update, getContext(peer, update.isMultiprotocol()));
         if (setId == AttributeSets.ABSENT) {
             return false;
         }

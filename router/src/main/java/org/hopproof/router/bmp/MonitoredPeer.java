@@ -1,8 +1,8 @@
 package org.hopproof.router.bmp;
 
-import org.hopproof.core.path.Update;
 import org.hopproof.core.path.Asn;
 import org.hopproof.core.path.Role;
+import org.hopproof.core.path.Update;
 import org.hopproof.formats.bgp.Family;
 import org.hopproof.router.session.PrefixIndex;
 import org.hopproof.router.session.RouteStore;
@@ -130,7 +130,8 @@ final class MonitoredPeer {
         connection.skippedContent.recordVerifiableRoute();
         if (detectMissingPathId(family, hasPathId)) {
             unidentifiedByFamily[family.ordinal()].announceRoute(route, setId, isInFirstTable(family));
-        } else if (isLocRib && instancePeers.hasReceivedRoute(route, store.getSets().getNeighborAsn(setId), detail)) {
+        } else if (isLocRib
+                && instancePeers.hasReceivedRoute(route, store.getSets().getNeighborAsn(setId), detail)) {
             int index = store.addRoute(route, pathId);
             store.unwatchRoute(index);
             store.setAttributes(index, setId);

@@ -1,9 +1,9 @@
 package org.hopproof.router.enforcement;
 
-import java.util.ArrayList;
 import io.netty.util.NetUtil;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.net.InetAddress;
+import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.List;
@@ -42,7 +42,10 @@ public final class Enforcement implements AutoCloseable {
             EnumSet.of(StateStatus.READY, StateStatus.NO_POLICY, StateStatus.STARTING, StateStatus.COMMITMENT_LOST);
 
     private record AppliedRules(
-            EnforcementSettings settings, EnforcementRules rules, long firstExpiryMillis, CompletableFuture<Void> completion) {}
+            EnforcementSettings settings,
+            EnforcementRules rules,
+            long firstExpiryMillis,
+            CompletableFuture<Void> completion) {}
 
     private final IntFunction<StateView> views;
     private final Clock clock;
@@ -67,8 +70,10 @@ public final class Enforcement implements AutoCloseable {
         // Only this one, since a router in a subnet is added when it connects, and new rules cost a pass over a table.
         updateRouters(asn);
         AppliedRules applied = Objects.requireNonNull(appliedRules.get(asn));
-        CompletableFuture<Void> completion = CompletableFuture.allOf(applied.completion(), router.applyRules(applied.rules()));
-        appliedRules.put(asn, new AppliedRules(applied.settings(), applied.rules(), applied.firstExpiryMillis(), completion));
+        CompletableFuture<Void> completion =
+                CompletableFuture.allOf(applied.completion(), router.applyRules(applied.rules()));
+        appliedRules.put(
+                asn, new AppliedRules(applied.settings(), applied.rules(), applied.firstExpiryMillis(), completion));
     }
 
     public synchronized void removeRouter(int asn, EnforcedRouter router) {

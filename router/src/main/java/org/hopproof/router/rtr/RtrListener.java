@@ -1,8 +1,5 @@
 package org.hopproof.router.rtr;
 
-import org.hopproof.router.session.RouterSockets;
-import org.hopproof.router.session.ReloadableListener;
-import org.hopproof.router.session.ListenerSettings;
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
 import io.netty.util.NetUtil;
@@ -15,6 +12,9 @@ import java.util.List;
 import java.util.Map;
 import org.hopproof.net.Address;
 import org.hopproof.router.facts.FilterSource;
+import org.hopproof.router.session.ListenerSettings;
+import org.hopproof.router.session.ReloadableListener;
+import org.hopproof.router.session.RouterSockets;
 import org.hopproof.router.session.WarningLog;
 import org.slf4j.Logger;
 
@@ -93,7 +93,8 @@ public final class RtrListener implements ReloadableListener {
     }
 
     private void notifyRouters() {
-        for (Channel channel : connectionsByRouter.values().stream().flatMap(Deque::stream).toList()) {
+        for (Channel channel :
+                connectionsByRouter.values().stream().flatMap(Deque::stream).toList()) {
             RtrSession session = channel.pipeline().get(RtrSession.class);
             if (session != null) {
                 session.sendPending();

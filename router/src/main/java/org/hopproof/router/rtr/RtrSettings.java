@@ -1,9 +1,9 @@
 package org.hopproof.router.rtr;
 
-import java.util.Map;
-import java.util.Objects;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import org.hopproof.net.Address;
 import org.hopproof.router.session.ListenerSettings;
 import org.jspecify.annotations.Nullable;
@@ -14,7 +14,12 @@ import org.jspecify.annotations.Nullable;
  * @param listen null for {@link #DEFAULT_LISTEN}
  * @param routers the IP addresses and subnets that may connect
  */
-public record RtrSettings(long asn, @Nullable List<Address> listen, List<String> routers, @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, String> passwords) implements ListenerSettings {
+public record RtrSettings(
+        long asn,
+        @Nullable List<Address> listen,
+        List<String> routers,
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, String> passwords)
+        implements ListenerSettings {
     /** Not an RPKI cache's port, because an ordinary ASPA check would read the records backwards. */
     public static final List<Address> DEFAULT_LISTEN = List.of(new Address("127.0.0.1", 7908));
 

@@ -1,15 +1,15 @@
 package org.hopproof.router.session;
 
+import io.netty.util.NetUtil;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenCustomHashMap;
-import org.hopproof.core.crypto.SecretHash;
-import java.util.concurrent.atomic.AtomicInteger;
-import io.netty.util.NetUtil;
 import java.net.InetAddress;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.hopproof.core.crypto.SecretHash;
 
 /** One address in a listener's {@code routers}, with its open connections. {@link #getStatus} is thread-safe. */
 public final class ConfiguredRouter {
@@ -101,7 +101,11 @@ public final class ConfiguredRouter {
                 connections.isEmpty()
                         ? null
                         : connections.get(connections.size() - 1).findWarning(),
-                routeCounts.keySet().longStream().sorted().mapToObj(key -> NeighborCounts.createNeighbor(key, routeCounts.get(key)))
+                routeCounts
+                        .keySet()
+                        .longStream()
+                        .sorted()
+                        .mapToObj(key -> NeighborCounts.createNeighbor(key, routeCounts.get(key)))
                         .toList());
     }
 }

@@ -1,7 +1,7 @@
 package org.hopproof.router.session;
 
-import java.util.Map;
 import java.util.List;
+import java.util.Map;
 import org.hopproof.core.BadInputException;
 import org.hopproof.core.path.Asn;
 import org.hopproof.net.Address;
@@ -44,7 +44,8 @@ public interface ListenerSettings {
     }
 
     /** Throws {@link BadInputException} for the first unusable value. */
-    static void checkValues(long asn, @Nullable List<String> routers, Map<String, String> passwords, @Nullable Integer maxRoutes) {
+    static void checkValues(
+            long asn, @Nullable List<String> routers, Map<String, String> passwords, @Nullable Integer maxRoutes) {
         if (Asn.fromLong(asn) == 0) {
             throw new BadInputException("asn is missing; expected the ASN of a network that this node runs");
         }

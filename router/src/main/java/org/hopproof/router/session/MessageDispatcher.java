@@ -77,7 +77,8 @@ final class MessageDispatcher {
         for (int position = 0; position < groupSize; position++) {
             ScannedMessage scanned = group[position];
             RouteStore store = stores.getStore(scanned.storeNumber);
-            sum += store.getSets().prefetchSlot(scanned.update) + store.getPrefixes().prefetchSlot(scanned.prefixHash);
+            sum += store.getSets().prefetchSlot(scanned.update)
+                    + store.getPrefixes().prefetchSlot(scanned.prefixHash);
         }
         for (int position = 0; position < groupSize; position++) {
             ScannedMessage scanned = group[position];

@@ -75,7 +75,8 @@ final class PagedLongArray {
         int pageIndex = getPageIndex(index);
         long[] oldPage = getPage(pages, index);
         long[] page = Arrays.copyOf(
-                oldPage, pageIndex == 0 ? 2 * Integer.highestOneBit(index | (MIN_PAGE_LENGTH - 1)) : getOffsetMask(index) + 1);
+                oldPage,
+                pageIndex == 0 ? 2 * Integer.highestOneBit(index | (MIN_PAGE_LENGTH - 1)) : getOffsetMask(index) + 1);
         long[][] directory = pages;
         int oldCount = directory.length;
         if (pageIndex == 0 || pageIndex >= oldCount) {

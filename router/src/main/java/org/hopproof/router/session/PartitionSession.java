@@ -69,7 +69,8 @@ final class PartitionSession {
         int routeId = firstFreeId;
         if (routeId == NO_ID) {
             if (idLimit == RouteStore.MAX_ROUTE_ID_COUNT) {
-                throw new IllegalStateException("a partition cannot hold more than " + idLimit + " routes of a session");
+                throw new IllegalStateException(
+                        "a partition cannot hold more than " + idLimit + " routes of a session");
             }
             routeId = idLimit++;
         } else {

@@ -154,8 +154,8 @@ public final class RouteStore {
         PartitionSession partition = connection.getPartition(partitionIndex);
         int routeId = partition.allocateRouteId(this, index, sets.getRole(setId));
         routeIdCount++;
-        boolean isNewPath =
-                partition.announceRoute(routeId, template == ABSENT ? ABSENT : template % MAX_ROUTE_ID_COUNT, fieldHash);
+        boolean isNewPath = partition.announceRoute(
+                routeId, template == ABSENT ? ABSENT : template % MAX_ROUTE_ID_COUNT, fieldHash);
         setState(index, isNewPath ? PENDING_ON_NEW_PATH : PENDING, partitionIndex * MAX_ROUTE_ID_COUNT + routeId);
     }
 
@@ -171,7 +171,9 @@ public final class RouteStore {
         }
         int setId = getWatchedSetId(index);
         connection.neighbors.removeRoute(sets.getNeighborAsn(setId), sets.getRole(setId));
-        connection.getPartition(getHandle(word) / MAX_ROUTE_ID_COUNT).withdrawRoute(getHandle(word) % MAX_ROUTE_ID_COUNT);
+        connection
+                .getPartition(getHandle(word) / MAX_ROUTE_ID_COUNT)
+                .withdrawRoute(getHandle(word) % MAX_ROUTE_ID_COUNT);
         clearTemplate(setId, getHandle(word));
         setState(index, UNWATCHED, 0);
         if (!isClosed) {

@@ -27,15 +27,16 @@ public final class RouterAccess {
     private void addPassword(String key, @Nullable String password) {
         InetAddress address = NetUtil.createInetAddressFromIpAddressString(key);
         if (address == null) {
-            throw new BadInputException("passwords: '" + key + "' is not an IP address; each router needs its own entry");
+            throw new BadInputException(
+                    "passwords: '" + key + "' is not an IP address; each router needs its own entry");
         }
         if (!routers.contains(address)) {
             throw new BadInputException("passwords: " + key + " is not in routers");
         }
         int length = password == null ? 0 : password.getBytes(StandardCharsets.UTF_8).length;
         if (password == null || length < 1 || length > MAX_PASSWORD_BYTES) {
-            throw new BadInputException("passwords: the password of " + key + " has " + length + " bytes; expected 1 to "
-                    + MAX_PASSWORD_BYTES);
+            throw new BadInputException("passwords: the password of " + key + " has " + length
+                    + " bytes; expected 1 to " + MAX_PASSWORD_BYTES);
         }
         if (passwords.put(address, password) != null) {
             throw new BadInputException("passwords: " + NetUtil.toAddressString(address) + " occurs twice");

@@ -64,6 +64,7 @@ public final class RouterAddresses {
     }
 
     public boolean contains(InetAddress address) {
-        return addresses.contains(address) || subnets.stream().anyMatch(subnet -> subnet.contains(address.getAddress()));
+        return addresses.contains(address)
+                || subnets.stream().anyMatch(subnet -> subnet.contains(address.getAddress()));
     }
 }

@@ -256,8 +256,8 @@ public abstract class RouterConnection {
         boolean fitsHeap = growthBytes == 0 || memory.addUsage(growthBytes);
         boolean fitsAttributes = attributeGrowthBytes == 0 || memory.addAttributeUsage(attributeGrowthBytes);
         if (!fitsHeap || !fitsAttributes) {
-            String cause = "the routers of this host have reached their memory limit at " + (memory.getUsedBytes() >> 20)
-                    + " MiB; give the node a larger heap";
+            String cause = "the routers of this host have reached their memory limit at "
+                    + (memory.getUsedBytes() >> 20) + " MiB; give the node a larger heap";
             logWarning(cause);
             router.recordMemoryLimit();
             onResourceLimit(cause);

@@ -21,7 +21,8 @@ public record RouterContext(Verifier verifier, RouterLoop loop, RouterMemory mem
     }
 
     public static RouterContext create(Verifier verifier, EventLoop eventLoop, RouterMemory memory, Logger log) {
-        return new RouterContext(verifier, new RouterLoop(eventLoop, verifier.getEventLoops().size()), memory, log);
+        return new RouterContext(
+                verifier, new RouterLoop(eventLoop, verifier.getEventLoops().size()), memory, log);
     }
 
     public EventLoop getEventLoop() {

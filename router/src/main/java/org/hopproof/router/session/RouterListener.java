@@ -111,7 +111,8 @@ public final class RouterListener implements ReloadableListener {
             if (routers.size() >= MAX_ROUTER_COUNT && !routers.containsKey(source)) {
                 sockets.refuseConnection(
                         channel,
-                        "the listener knows " + MAX_ROUTER_COUNT + " routers; a reload forgets those without a session");
+                        "the listener knows " + MAX_ROUTER_COUNT
+                                + " routers; a reload forgets those without a session");
                 return;
             }
             ConfiguredRouter router = findOrAddRouter(source);

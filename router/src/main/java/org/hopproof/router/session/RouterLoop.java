@@ -1,12 +1,12 @@
 package org.hopproof.router.session;
 
+import io.netty.channel.EventLoop;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.IdentityHashMap;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
-import io.netty.channel.EventLoop;
 import org.hopproof.formats.bgp.UpdateParser;
 
 /**
@@ -55,7 +55,7 @@ public final class RouterLoop {
     private int waitingCount;
 
     private final ArrayDeque<RouterChannelHandler> backlogs = new ArrayDeque<>();
-    private final Map<EventLoop, List<Runnable>> outboxes = new IdentityHashMap<>();
+    private final Map<EventLoop, List<Runnable>> outboxes = new HashMap<>();
     private boolean isTurnScheduled;
     private boolean isFlushScheduled;
 

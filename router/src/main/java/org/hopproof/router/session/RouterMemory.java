@@ -65,5 +65,4 @@ public final class RouterMemory {
     public long getUsedBytes() {
         return usedBytes.get() + attributeBytes.get();
     }
-
 }

@@ -81,7 +81,9 @@ final class SegmentedSlots {
         int[] segment = getSegment(cursorHash);
         int mask = getMask(segment);
         int gap = cursorPosition;
-        for (int position = (gap + 1) & mask; segment[HEADER_LENGTH + position] != 0; position = (position + 1) & mask) {
+        for (int position = (gap + 1) & mask;
+                segment[HEADER_LENGTH + position] != 0;
+                position = (position + 1) & mask) {
             int home = (int) hashFunction.applyAsLong(segment[HEADER_LENGTH + position] & INDEX_MASK);
             if (((position - home) & mask) >= ((position - gap) & mask)) {
                 segment[HEADER_LENGTH + gap] = segment[HEADER_LENGTH + position];

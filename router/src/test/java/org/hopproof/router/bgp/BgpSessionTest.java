@@ -1,6 +1,5 @@
 package org.hopproof.router.bgp;
 
-import org.hopproof.router.session.RouterLoop;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.hopproof.formats.bgp.TestMessages.*;
 
@@ -23,6 +22,7 @@ import org.hopproof.router.enforcement.Exemption;
 import org.hopproof.router.enforcement.Mode;
 import org.hopproof.router.enforcement.RejectedRoute.Action;
 import org.hopproof.router.session.ManualVerifier;
+import org.hopproof.router.session.RouterLoop;
 import org.hopproof.router.session.RouterStatus;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -333,7 +333,8 @@ class BgpSessionTest extends BgpSessionTestBase {
         for (int pathId = 1; pathId <= 2; pathId++) {
             StringBuilder table = new StringBuilder();
             for (int index = 0; index < routeCount; index++) {
-                table.append(encodeUpdate("", encodePath(7, 100 + index), encodeInts(pathId) + "20" + encodeInts(index)));
+                table.append(
+                        encodeUpdate("", encodePath(7, 100 + index), encodeInts(pathId) + "20" + encodeInts(index)));
             }
             exchange(router, table.toString());
         }

@@ -1,6 +1,5 @@
 package org.hopproof.router.bgp;
 
-import org.hopproof.router.session.RouterListener;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.hopproof.formats.bgp.TestMessages.*;
 
@@ -10,6 +9,7 @@ import java.util.List;
 import org.hopproof.net.Address;
 import org.hopproof.net.Transport;
 import org.hopproof.router.session.RouterContext;
+import org.hopproof.router.session.RouterListener;
 import org.junit.jupiter.api.Test;
 import org.slf4j.helpers.NOPLogger;
 

@@ -1,6 +1,5 @@
 package org.hopproof.router.bmp;
 
-import org.hopproof.core.verdict.Verdict;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.hopproof.formats.bgp.TestMessages.*;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
@@ -23,6 +22,7 @@ import java.util.stream.Stream;
 import org.hopproof.core.path.NormalizedPath;
 import org.hopproof.core.path.Role;
 import org.hopproof.core.path.Update;
+import org.hopproof.core.verdict.Verdict;
 import org.hopproof.formats.bgp.Family;
 import org.hopproof.formats.bgp.OpenMessage;
 import org.hopproof.formats.bgp.TestMessages;

@@ -15,6 +15,7 @@ class AttributeSetsTest {
         Update route = Update.of(role, 7, 8);
         route.neighborAsn = statedAsn;
         AttributeSets sets = new AttributeSets(id -> {}, byteCount -> {});
-        assertThat(sets.getNeighborAsn(sets.addSet(new UpdateScanner(), 0, route, 0, 0))).isEqualTo(expectedAsn);
+        assertThat(sets.getNeighborAsn(sets.addSet(new UpdateScanner(), 0, route, 0, 0)))
+                .isEqualTo(expectedAsn);
     }
 }

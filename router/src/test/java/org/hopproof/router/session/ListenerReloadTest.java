@@ -67,8 +67,9 @@ class ListenerReloadTest {
     }
 
     private Channel connect(String source, int addressIndex, String password) {
-        Channel channel =
-                startConnection(source, addressIndex, password).syncUninterruptibly().channel();
+        Channel channel = startConnection(source, addressIndex, password)
+                .syncUninterruptibly()
+                .channel();
         Polling.waitUntil(() -> listEstablishedRouters().contains(source));
         return channel;
     }
@@ -123,7 +124,8 @@ class ListenerReloadTest {
 
     @Test
     void admitsARouterWithAPasswordOnlyWithThatOne() throws IOException {
-        listener = BmpListener.start(createSettings(ONE_ADDRESS, Map.of("127.0.1.1", "first"), "127.0.1.0/24"), context);
+        listener =
+                BmpListener.start(createSettings(ONE_ADDRESS, Map.of("127.0.1.1", "first"), "127.0.1.0/24"), context);
         // The kernel drops these two SYNs, which precede the others.
         List<ChannelFuture> refused =
                 List.of(startConnection("127.0.1.1", 0, ""), startConnection("127.0.1.1", 0, "wrong"));

@@ -89,11 +89,7 @@ public final class ManualVerifier implements Verifier {
     }
 
     public ConfiguredRouter createRouter(ListenerSettings settings, RouterMemory memory) {
-        return new ConfiguredRouter(
-                "BGP",
-                InetAddress.getLoopbackAddress(),
-                settings,
-                createContext(memory));
+        return new ConfiguredRouter("BGP", InetAddress.getLoopbackAddress(), settings, createContext(memory));
     }
 
     /** Sends {@code stream} in reads of random lengths. */

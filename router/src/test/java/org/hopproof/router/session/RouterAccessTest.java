@@ -24,7 +24,8 @@ class RouterAccessTest {
         "2001:db8::/127, 2001:db8::2, false"
     })
     void matchesAddressesAndSubnetsOfTheirOwnFamily(String entry, String address, boolean isExpected) {
-        assertThat(RouterAddresses.parse(List.of(entry)).contains(NetUtil.createInetAddressFromIpAddressString(address)))
+        assertThat(RouterAddresses.parse(List.of(entry))
+                        .contains(NetUtil.createInetAddressFromIpAddressString(address)))
                 .isEqualTo(isExpected);
     }
 
@@ -51,7 +52,8 @@ class RouterAccessTest {
         "192.0.2.1, 14, has 84 bytes; expected 1 to 80"
     })
     void refusesAnUnusablePasswordWithoutShowingIt(String address, int repeatCount, String expectedMessage) {
-        assertThatThrownBy(() -> new RouterAccess(List.of("192.0.2.0/24"), Map.of(address, "s3cr3t".repeat(repeatCount))))
+        assertThatThrownBy(
+                        () -> new RouterAccess(List.of("192.0.2.0/24"), Map.of(address, "s3cr3t".repeat(repeatCount))))
                 .isInstanceOf(BadInputException.class)
                 .hasMessageContaining(expectedMessage)
                 .hasMessageNotContaining("s3cr3t");

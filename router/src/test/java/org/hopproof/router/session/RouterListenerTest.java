@@ -1,14 +1,13 @@
 package org.hopproof.router.session;
 
-import java.util.ArrayList;
-import java.net.InetAddress;
-import io.netty.channel.EventLoop;
-import org.hopproof.router.synthetic.TableEncoder;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.netty.channel.EventLoop;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.Socket;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.List;
 import org.hopproof.net.Address;
 import org.hopproof.net.Polling;
@@ -17,6 +16,7 @@ import org.hopproof.router.bgp.BgpSettings;
 import org.hopproof.router.bgp.BgpSpeaker;
 import org.hopproof.router.bmp.BmpListener;
 import org.hopproof.router.bmp.BmpSettings;
+import org.hopproof.router.synthetic.TableEncoder;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -60,23 +60,34 @@ class RouterListenerTest {
         try (Transport transport = new Transport("test", 1, Transport.Interceptor.NONE);
                 RouterListener listener = BmpListener.start(
                         settings,
-                        RouterContext.create(verifier, transport, RouterMemory.createForHeap(), NOPLogger.NOP_LOGGER))) {
+                        RouterContext.create(
+                                verifier, transport, RouterMemory.createForHeap(), NOPLogger.NOP_LOGGER))) {
             for (int number = 0; number <= floodCount; number++) {
                 InetAddress source = InetAddress.getByName("127.0.1." + (number + 1));
-                sockets.add(new Socket("127.0.0.1", listener.getAddresses().get(0).port(), source, 0));
+                sockets.add(
+                        new Socket("127.0.0.1", listener.getAddresses().get(0).port(), source, 0));
             }
-            Polling.waitUntil(() -> listener.getStatuses().stream().filter(RouterStatus::isEstablished).count() > floodCount);
+            Polling.waitUntil(() -> listener.getStatuses().stream()
+                            .filter(RouterStatus::isEstablished)
+                            .count()
+                    > floodCount);
             EventLoop loop = transport.getNextEventLoop();
             loop.submit(() -> {
                         for (int number = 0; number <= floodCount; number++) {
-                            sockets.get(number).getOutputStream().write(encodeTable(1 + number, number < floodCount ? floodSize : 1));
+                            sockets.get(number)
+                                    .getOutputStream()
+                                    .write(encodeTable(1 + number, number < floodCount ? floodSize : 1));
                         }
                         return null;
                     })
                     .get();
-            Polling.waitUntil(() -> loop.submit(verifier.announcements::size).syncUninterruptibly().getNow() > floodCount * floodSize);
+            Polling.waitUntil(() -> loop.submit(verifier.announcements::size)
+                            .syncUninterruptibly()
+                            .getNow()
+                    > floodCount * floodSize);
 
-            List<Integer> peers = verifier.announcements.stream().map(route -> route.path[0]).toList();
+            List<Integer> peers =
+                    verifier.announcements.stream().map(route -> route.path[0]).toList();
             assertThat(peers.indexOf(1 + floodCount)).isBetween(0, floodCount * floodSize / 3);
         } finally {
             for (Socket socket : sockets) {

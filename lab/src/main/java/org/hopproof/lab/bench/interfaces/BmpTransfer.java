@@ -1,17 +1,11 @@
 package org.hopproof.lab.bench.interfaces;
 
-import com.fasterxml.jackson.databind.JsonNode;
-import java.io.BufferedReader;
 import java.io.IOException;
 import java.net.Socket;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
 import org.hopproof.core.Labels;
 import org.hopproof.core.path.Update;
@@ -20,7 +14,6 @@ import org.hopproof.formats.text.PrefixText;
 import org.hopproof.http.api.ApiClient;
 import org.hopproof.lab.cluster.Polling;
 import org.hopproof.net.Address;
-import org.hopproof.net.Json;
 import org.hopproof.router.session.RouteVerdict;
 import org.hopproof.router.synthetic.TableEncoder;
 import org.hopproof.verifier.VerifierStatistics;
@@ -30,8 +23,6 @@ import org.hopproof.verifier.VerifierStatistics;
  * valid routes by their total in the host's counters. The host must have no other traffic.
  */
 final class BmpTransfer implements Transfer {
-    private record Event(String line, long receivedNanos) {}
-
     /** A table takes about 500 ms, and the last interval counts as part of it. */
     private static final Duration POLL_INTERVAL = Duration.ofMillis(2);
 
@@ -40,7 +31,7 @@ final class BmpTransfer implements Transfer {
     private final TableEncoder encoder;
     private final TableSender sender;
     private VerifierStatistics startCounts;
-    private final List<Event> events = new ArrayList<>();
+    private final LeakEvents events = new LeakEvents();
     private VerifierStatistics endCounts;
 
     BmpTransfer(TableEncoder encoder, Address address, int routesPerSecond, ApiClient client) throws IOException {
@@ -65,49 +56,33 @@ final class BmpTransfer implements Transfer {
         return endCounts.provenLeaks() - startCounts.provenLeaks();
     }
 
-    private static long getValidCount(VerifierStatistics counts) {
+    static long getValidCount(VerifierStatistics counts) {
         return counts.verdicts().getOrDefault(Labels.format(Verdict.VALID), 0L);
     }
 
-    private static long sumCounts(VerifierStatistics counts) {
+    static long sumCounts(VerifierStatistics counts) {
         return counts.verdicts().values().stream().mapToLong(Long::longValue).sum();
     }
 
     @Override
     public void sendTable() throws IOException {
-        BufferedReader lines = client.openLines("events");
-        // The thread ends with the lab, when its read fails.
-        CompletableFuture.runAsync(
-                () -> lines.lines().forEach(this::addEventLine), task -> new Thread(task, "event-reader").start());
+        events.start(client);
         try (Socket socket = new Socket(address.host(), address.port())) {
             socket.setTcpNoDelay(true);
             sender.start(socket.getOutputStream()).join();
             Polling.waitForValue("the verdicts of the BMP routes and their leak events", TIMEOUT, POLL_INTERVAL, () -> {
                 endCounts = readCounts();
                 boolean isDecided = sumCounts(endCounts) - sumCounts(startCounts) >= encoder.routeCount();
-                return isDecided && getEventCount() >= getLeakCount() ? Optional.of(endCounts) : Optional.empty();
+                return isDecided && events.getEventCount() >= getLeakCount()
+                        ? Optional.of(endCounts)
+                        : Optional.empty();
             });
         }
     }
 
-    private synchronized void addEventLine(String line) {
-        events.add(new Event(line, System.nanoTime()));
-    }
-
-    private synchronized int getEventCount() {
-        return events.size();
-    }
-
     /** Returns when the first leak event of each prefix was received. */
-    private synchronized Map<String, Long> findLeakTimes() throws IOException {
-        Map<String, Long> nanosByPrefix = new HashMap<>();
-        for (Event event : events) {
-            JsonNode fields = Json.MAPPER.readTree(event.line());
-            if (fields.path("type").asText().equals("leak")) {
-                nanosByPrefix.putIfAbsent(fields.path("prefix").asText(), event.receivedNanos());
-            }
-        }
-        return nanosByPrefix;
+    private Map<String, Long> findLeakTimes() throws IOException {
+        return events.findLeakTimes(fields -> fields.path("prefix").asText());
     }
 
     @Override
