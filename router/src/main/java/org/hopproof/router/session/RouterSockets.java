@@ -50,8 +50,8 @@ public final class RouterSockets implements AutoCloseable {
         List<Address> missingAddresses = new ArrayList<>(addresses);
         servers.forEach(server -> missingAddresses.remove(server.configuredAddress));
         for (Address address : missingAddresses) {
-            Channel channel = Transport.listen(eventLoop, address, this::admitConnection);
-            setPasswords(channel);
+            // The keys precede the bind, or a connection without one could be accepted in between.
+            Channel channel = Transport.listen(eventLoop, address, this::setPasswords, this::admitConnection);
             servers.add(new Server(address, channel));
         }
     }
