@@ -4,7 +4,6 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -22,10 +21,8 @@ final class NetworkBundles {
     /** How long a root that needs no relay still waits for its bundle to reach one. */
     private static final long SEND_TIMEOUT_MILLIS = 250;
 
-    /** How long a root that needs a relay waits for one. The network's other writes wait too. */
-    static final long STORE_TIMEOUT_MILLIS = 5000;
-
-    private static final Executor POLLER = CompletableFuture.delayedExecutor(20, TimeUnit.MILLISECONDS);
+    /** How long a root that needs a relay waits for one, which covers two repetitions of an offer. The network's other writes wait too. */
+    private static final long STORE_TIMEOUT_MILLIS = 10_000;
 
     /** @param isExpiring whether the bundle is under the previous token key */
     private record Entry(CommittedPolicy tree, boolean isExpiring, NetworkKeys keys, BundlePublisher.Offer offer) {}
@@ -96,23 +93,14 @@ final class NetworkBundles {
         if (!isRequired) {
             return offer.whenSent().completeOnTimeout(null, SEND_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS);
         }
-        CompletableFuture<Void> stored = new CompletableFuture<>();
-        offer.whenSent().thenRun(() -> pollOffer(offer, stored));
-        return stored.orTimeout(STORE_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS)
+        return offer.whenSettled()
+                .orTimeout(STORE_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS)
                 .exceptionallyCompose(
                         timeout -> CompletableFuture.failedFuture(
                                 new IOException(
                                         "no relay has stored the new epoch's sealed answers in "
                                                 + STORE_TIMEOUT_MILLIS / 1000
                                                 + " s, and verifiers would lose the present ones; the relays may be down, or limit this network after many epochs. Try again later, or use --force")));
-    }
-
-    private static void pollOffer(BundlePublisher.Offer offer, CompletableFuture<Void> stored) {
-        if (offer.getStoredRelayCount() > 0) {
-            stored.complete(null);
-        } else if (!stored.isDone()) {
-            POLLER.execute(() -> pollOffer(offer, stored));
-        }
     }
 
     int countStoringRelays(@Nullable CommittedPolicy tree) {

@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeoutException;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.hopproof.core.commitment.PeerClaims;
@@ -47,7 +48,7 @@ import org.junit.jupiter.api.Test;
 class SealingTest extends ProverTestBase implements BundlePublisher {
     private final Map<String, Supplier<byte[]>> builders = new ConcurrentHashMap<>();
     private final Map<String, Supplier<byte[]>> expiringBuilders = new ConcurrentHashMap<>();
-    private volatile boolean isRelayUp = true;
+    private volatile CompletableFuture<Void> relayUp = CompletableFuture.completedFuture(null);
     private TestHost host;
     private Prover prover;
 
@@ -65,13 +66,18 @@ class SealingTest extends ProverTestBase implements BundlePublisher {
         target.put(HexFormat.of().formatHex(root), builder);
         return new Offer() {
             @Override
+            public CompletableFuture<Void> whenSettled() {
+                return relayUp.copy();
+            }
+
+            @Override
             public CompletableFuture<Void> whenSent() {
                 return CompletableFuture.completedFuture(null);
             }
 
             @Override
             public int getStoredRelayCount() {
-                return isRelayUp ? 1 : 0;
+                return relayUp.isDone() ? 1 : 0;
             }
 
             @Override
@@ -363,7 +369,7 @@ class SealingTest extends ProverTestBase implements BundlePublisher {
 
     @Test
     void epochThatReplacesAServedBundleNeedsARelayUnlessItIsForcedOrRevokesTokens() {
-        isRelayUp = false;
+        relayUp = CompletableFuture.failedFuture(new TimeoutException());
         Change change = PolicyChanges.setPolicy(withProviders(1, 6), null);
         assertThatThrownBy(() -> host.applyChange(1, change))
                 .hasMessageContaining("no relay has stored")
@@ -377,12 +383,12 @@ class SealingTest extends ProverTestBase implements BundlePublisher {
 
     @Test
     void periodicEpochWaitsForARelay() {
-        isRelayUp = false;
+        relayUp = new CompletableFuture<>();
         fixture.wallOffsetMillis = Duration.ofDays(7).toMillis();
         fixture.advanceClockUntil(() -> builders.size() == 2);
         assertThat(fixture.getLoggedEpoch(1)).isEqualTo(2);
 
-        isRelayUp = true;
+        relayUp.complete(null);
         fixture.advanceClockUntil(() -> fixture.getLoggedEpoch(1) == 3);
     }
 
