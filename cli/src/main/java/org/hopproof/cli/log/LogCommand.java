@@ -138,6 +138,8 @@ public final class LogCommand implements Callable<Integer> {
         report.printReport(
                 new Recovered(directory.getHead().toString()),
                 "The log continues from " + directory.getHead()
-                        + ".\nStart this replica and the other listed ones, then restart each host that reports a fork.");
+                        + ".\nStart this replica and the other listed ones, then restart each relay that reports a fork."
+                        + "\nTell every member to start all its hosts before it makes a change. Until a host with the"
+                        + " later record syncs, revoked tokens and credentials work again, and spent budget returns.");
     }
 }
