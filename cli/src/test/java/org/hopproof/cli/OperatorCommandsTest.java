@@ -57,6 +57,28 @@ class OperatorCommandsTest {
     }
 
     @Test
+    void historyShowsEachDifferenceAndARollbackHonorsTheExpectedVersion() throws IOException {
+        runCommand(0, "policy add --peers 4 --expected-version 1");
+        runCommand(0, "policy set --customers 5");
+        assertThat(runCommand(0, "policy show")).contains("version 3.");
+        assertThat(runCommand(0, "policy history").replaceAll("  \\d{4}-\\S+", "")).isEqualTo("""
+                version 3  (current)
+                  customers: +5 -3
+                version 2
+                  peers:     +4
+                version 1
+                  providers: 1 in all
+                  peers:     1 in all
+                  customers: 1 in all
+                """);
+
+        assertThat(runCommand(1, "policy rollback 1 --expected-version 2")).contains("at version 3");
+        assertThat(runCommand(2, "policy rollback 9")).contains("no policy version 9");
+        assertThat(runCommand(0, "policy rollback 1 --expected-version 3")).contains("+3 -5");
+        assertThat(client.getPolicy()).isEqualTo(INITIAL);
+    }
+
+    @Test
     void setReplacesOnlyTheNamedListsAndPrintsTheEpoch() throws IOException {
         assertThat(runCommand(0, "policy set --providers AS4,5 --customers none"))
                 .isEqualTo("""
