@@ -5,6 +5,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.NoSuchFileException;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
 import org.hopproof.cli.operator.BudgetCommand;
@@ -18,6 +19,7 @@ import org.hopproof.cli.operator.SealingCommand;
 import org.hopproof.cli.operator.StatusCommand;
 import org.hopproof.cli.operator.TokensCommand;
 import org.hopproof.core.BadInputException;
+import org.hopproof.log.client.LogMirror;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
@@ -58,10 +60,18 @@ public final class Main {
             org.hopproof.cli.log.FederationCommand.class,
             org.hopproof.cli.audit.AuditCommand.class);
 
+    /** They try keys that the log may refuse, and report a failed sync themselves. */
+    private static final Set<String> RECORD_COMMANDS =
+            Set.of("backup", "restore", "move", "rotate", "standby", "recovery-key");
+
     private Main() {}
 
     public static void main(String[] arguments) {
-        CommandLine commandLine = createCommandLine(arguments.length == 0 ? "" : arguments[0]);
+        String name = arguments.length == 0 ? "" : arguments[0];
+        if (RECORD_COMMANDS.contains(name)) {
+            System.setProperty("org.slf4j.simpleLogger.log." + LogMirror.class.getName(), "error");
+        }
+        CommandLine commandLine = createCommandLine(name);
         try {
             NativeLibraryDirectory.checkUsable();
         } catch (IOException e) {

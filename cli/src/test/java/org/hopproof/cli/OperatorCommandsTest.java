@@ -61,7 +61,8 @@ class OperatorCommandsTest {
         runCommand(0, "policy add --peers 4 --expected-version 1");
         runCommand(0, "policy set --customers 5");
         assertThat(runCommand(0, "policy show")).contains("version 3.");
-        assertThat(runCommand(0, "policy history").replaceAll("  \\d{4}-\\S+", "")).isEqualTo("""
+        assertThat(runCommand(0, "policy history").replaceAll("  \\d{4}-\\S+", ""))
+                .isEqualTo("""
                 version 3  (current)
                   customers: +5 -3
                 version 2

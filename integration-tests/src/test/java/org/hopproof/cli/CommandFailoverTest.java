@@ -72,7 +72,8 @@ class CommandFailoverTest {
             }
             lab.kill("log-0");
             assertThat(runCommand("policy show" + labTarget).err())
-                    .containsSubsequence("cannot catch up", "trying the network's other hosts", "cannot catch up");
+                    .containsSubsequence(
+                            "the log is unavailable", "trying the network's other hosts", "the log is unavailable");
             lab.restart("log-0");
 
             lab.pause(lab.getHostName(1));

@@ -161,7 +161,7 @@ class PageStateTest extends PageTestBase {
     @Test
     void aPollFromBeforeASwitchDoesNotRestoreTheOldMode() throws Exception {
         signIn(lab.getProfile(STUBS[3]));
-        browser.holdResponses("GET .*/enforcement$");
+        browser.holdResponses("GET .*/enforcement[?]");
         browser.awaitHeldResponses(1);
         browser.clickElement("#switch-mode");
         browser.driver.switchTo().alert().accept();

@@ -445,7 +445,7 @@ class PageTest extends PageTestBase {
     }
 
     @Test
-    void warnsOfADeadStandbyAndADeadRelay() throws Exception {
+    void listsAStandbyAndWarnsOfADeadRelay() throws Exception {
         LabOptions options = LabOptions.createLightweight();
         options.replicaCount = 1;
         options.standbyCount = 1;
@@ -453,12 +453,12 @@ class PageTest extends PageTestBase {
         try (Lab replicated = Lab.createTemporary(topology, options)) {
             browser.driver.get("http://" + replicated.getProfile(1).httpAddress());
             submitSignIn("1", replicated.getProfile(1).credential());
-            browser.awaitText("#network-status", "standby, current");
-            replicated.kill(replicated.getHostNames(1).get(1));
+            browser.awaitText("#network-status", "This hostjoined");
+            assertThat(browser.readTexts("#network-status .valid")).containsExactly("ready", "joined", "joined");
             replicated.kill("relay-0");
-            browser.awaitText("#network-status .invalid", "standby, unreachable");
+
             browser.awaitText("#relay-status .invalid", "down");
-            assertThat(browser.awaitText("#alerts", "The partner host at")).contains("The relay at");
+            browser.awaitText("#alerts", "The relay at");
         }
     }
 
@@ -506,25 +506,31 @@ class PageTest extends PageTestBase {
 
     @Test
     @Order(LATE + 1)
-    void reportsALostLedgerAndThenALogWithoutAQuorum() throws Exception {
+    void keepsTheSpentBudgetAfterALostDiskAndThenReportsALogWithoutAQuorum() throws Exception {
         int asn = STUBS[0];
         String host = lab.getHostName(asn);
         probeNetwork(STUBS[1], asn, 0, 70);
         signIn(lab.getProfile(asn));
+        browser.awaitText("#budget-status", "being probed");
+        String spentBudget = runCommand("budget", "show", "--json", "--lab", lab.getDirectory(), "--as", asn)
+                .out();
         lab.kill(host);
         browser.awaitText("#alerts", "The node cannot be reached");
         try (Stream<Path> files = Files.walk(lab.getDataDirectory(host))) {
-            for (Path file : files.filter(path -> path.getFileName().toString().startsWith("ledger."))
+            for (Path file : files.filter(path -> path.getFileName().toString().startsWith("records.db"))
                     .toList()) {
                 Files.delete(file);
             }
         }
         lab.startProcess(host);
-        browser.awaitText("#budget-status .invalid", "ledger lost");
-        browser.awaitText("#alerts .invalid", "hopproof budget reset");
-        CommandOutput status = runCommand("status", "--lab", lab.getDirectory(), "--as", asn);
-        assertThat(status.status()).isEqualTo(1);
-        assertThat(status.out()).contains("hopproof budget reset");
+        browser.awaitText("#network-status .valid", "ready");
+        browser.awaitText("#budget-status", "being probed");
+        assertThat(Json.MAPPER
+                        .readTree(runCommand("budget", "show", "--json", "--lab", lab.getDirectory(), "--as", asn)
+                                .out())
+                        .path("queriers"))
+                .isNotEmpty()
+                .isEqualTo(Json.MAPPER.readTree(spentBudget).path("queriers"));
 
         lab.kill(lab.awaitLogLeader());
         lab.kill(host);
