@@ -27,7 +27,7 @@ final class PendingRequests {
     }
 
     boolean isFull() {
-        return nextId - oldestId == MAX_SPAN;
+        return nextId - oldestId >= MAX_SPAN;
     }
 
     /** Records a request sent during {@code tick} and returns its id. */
@@ -39,6 +39,20 @@ final class PendingRequests {
         entries[index] = (tick + 1L) << 32 | Integer.toUnsignedLong(sessionId);
         entries[index + 1] = tag;
         return nextId++;
+    }
+
+    /** Returns an id that is not pending. */
+    int skipId() {
+        int id = addRequest(0, 0, 0);
+        removeRequest(id);
+        return id;
+    }
+
+    private void removeRequest(int id) {
+        entries[getIndex(id)] = COMPLETED;
+        while (oldestId != nextId && entries[getIndex(oldestId)] == COMPLETED) {
+            oldestId++;
+        }
     }
 
     private int getIndex(int id) {
@@ -59,10 +73,7 @@ final class PendingRequests {
         if (entry == COMPLETED || Integer.compareUnsigned(id - oldestId, nextId - oldestId) >= 0) {
             return false;
         }
-        entries[index] = COMPLETED;
-        while (oldestId != nextId && entries[getIndex(oldestId)] == COMPLETED) {
-            oldestId++;
-        }
+        removeRequest(id);
         sessions.get((int) entry).listener.onResult(entries[index + 1], result);
         return true;
     }

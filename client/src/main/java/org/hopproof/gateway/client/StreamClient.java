@@ -1,5 +1,8 @@
 package org.hopproof.gateway.client;
 
+import java.util.HashSet;
+import java.util.Objects;
+import java.util.Set;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.hopproof.core.crypto.Sha256.INT;
 import static org.hopproof.core.crypto.Sha256.LONG;
@@ -40,6 +43,9 @@ import org.jspecify.annotations.Nullable;
  * connection has ended, as {@code timeout} when the node does not reply, and as {@code overloaded} when the node does
  * not read. It never reconnects.
  *
+ * <p>While the node refuses a flood of a session's routes, the client refuses those beyond its {@link SendRate} itself. It sends
+ * them later, and their verdicts arrive as changes, like those of the routes that the node has refused.
+ *
  * <p>The constructor and every method must be called on one event loop. {@link VerifyClient} is the thread-safe facade.
  */
 public final class StreamClient {
@@ -54,12 +60,17 @@ public final class StreamClient {
     /** A verdict's 200 ms at 1,000,000 updates a second, each with the link tokens of five hops. */
     private static final int MAX_UNSENT_BYTES = 64 * 1024 * 1024;
 
+    /** The node's own result for a route that stays watched. */
+    private static final Result DEFERRED = Result.refuse(Reason.OVERLOADED, null);
+
     private final Address address;
+    private final EventLoop eventLoop;
     private final Channel channel;
     private final Future<?> ticker;
     private final int timeoutTicks;
     private final Int2ObjectOpenHashMap<StreamSession> sessions = new Int2ObjectOpenHashMap<>();
     private final PendingRequests pending = new PendingRequests(sessions);
+    private final Set<StreamSession> deferringSessions = new HashSet<>();
     private final Runnable flushTask = this::runScheduledFlush;
 
     /** Full buffers that wait for the TLS handshake. The channel counts unsent bytes only after it. */
@@ -79,6 +90,7 @@ public final class StreamClient {
     private int tick;
 
     private int lastReadTick;
+    private long tickNanos;
 
     /** Starts connecting. {@code timeout} bounds the wait for each result, the connection's set-up included. */
     public StreamClient(
@@ -98,6 +110,7 @@ public final class StreamClient {
             Duration timeout,
             boolean acceptsStaleMark) {
         this.address = address;
+        this.eventLoop = eventLoop;
         timeoutTicks = (int) (timeout.toMillis() / TICK_MILLIS) + 1;
         timedOut = Result.refuse(Reason.TIMEOUT, "no result from " + address + " in " + timeout.toMillis() + " ms");
         overloaded = Result.refuse(Reason.OVERLOADED, "the send queue to " + address + " is full");
@@ -107,6 +120,7 @@ public final class StreamClient {
             created.pipeline().addLast(tls.newHandler(created.alloc()), new ReplyDecoder());
         });
         channel = connected.channel();
+        tickNanos = readNanos();
         ticker = eventLoop.scheduleWithFixedDelay(
                 TaskGuard.guardTask(this::advanceTick), TICK_MILLIS, TICK_MILLIS, TimeUnit.MILLISECONDS);
         Frames.writeGreeting(
@@ -120,7 +134,7 @@ public final class StreamClient {
 
     /** Opens a session as network {@code asn}. */
     public StreamSession openSession(int asn, String credential, StreamListener listener) {
-        StreamSession session = new StreamSession(this, nextSessionId++, listener);
+        StreamSession session = new StreamSession(this, nextSessionId++, listener, new SendRate(tickNanos));
         if (disconnected != null) {
             session.opened.completeExceptionally(new IOException(disconnected.detail));
             return session;
@@ -159,6 +173,13 @@ public final class StreamClient {
             refuseRequest(session, type, tag, routeId, refusal);
             return;
         }
+        if (session.rate.isLimited()) {
+            ByteBuf encoded = Unpooled.buffer(UpdateCodec.computeLength(update));
+            UpdateCodec.writeUpdate(encoded, update, withEvidence);
+            sendEncoded(session, type, tag, routeId, encoded.array(), 0, encoded.writerIndex());
+            encoded.release();
+            return;
+        }
         ByteBuf buffer = beginRequest(session, type, tag, routeId, UpdateCodec.computeLength(update));
         UpdateCodec.writeUpdate(buffer, update, withEvidence);
         writeIfFull(buffer);
@@ -170,14 +191,69 @@ public final class StreamClient {
             refuseRequest(session, type, tag, routeId, refusal);
             return;
         }
-        writeIfFull(beginRequest(session, type, tag, routeId, end - start).writeBytes(bytes, start, end - start));
+        if (type == Frames.ANNOUNCE && isBeyondRate(session, routeId) && deferRoute(session, routeId, bytes, start, end)) {
+            session.listener.onResult(tag, DEFERRED);
+        } else {
+            writeIfFull(beginRequest(session, type, tag, routeId, end - start).writeBytes(bytes, start, end - start));
+        }
+    }
+
+    /** Only a route that replaces none may be refused here, or the node's results for the earlier one would follow the refusal. */
+    private boolean isBeyondRate(StreamSession session, long routeId) {
+        if (!session.rate.isLimited() || session.rate.takeToken()) {
+            return false;
+        }
+        session.rate.refillTokens(readNanos());
+        return !session.rate.takeToken() && routeId > session.maxRouteId;
+    }
+
+    private boolean deferRoute(StreamSession session, long routeId, byte[] bytes, int start, int end) {
+        if (session.deferredRoutes == null) {
+            session.deferredRoutes = new DeferredRoutes(channel.alloc());
+            deferringSessions.add(session);
+        }
+        boolean isDeferred = session.deferredRoutes.addRoute(routeId, bytes, start, end);
+        session.maxRouteId = isDeferred ? routeId : session.maxRouteId;
+        return isDeferred;
+    }
+
+    /** Returns whether no route is left. No request waits for their results, which therefore count as changes. */
+    private boolean sendDeferredRoutes(StreamSession session) {
+        DeferredRoutes routes = Objects.requireNonNull(session.deferredRoutes);
+        int spareCount = session.rate.takeSpareTokens(tickNanos);
+        routes.sendRoutes(findRefusal(session) == null ? spareCount : 0, (routeId, update) -> {
+            int requestId = pending.skipId();
+            writeIfFull(beginFrame(session, Frames.ANNOUNCE, requestId, routeId, update.readableBytes())
+                    .writeBytes(update));
+        });
+        session.deferredRoutes = routes.isEmpty() ? null : routes;
+        return routes.isEmpty();
+    }
+
+    private void dropDeferredRoutes(StreamSession session) {
+        if (session.deferredRoutes != null) {
+            session.deferredRoutes.clear();
+            session.deferredRoutes = null;
+            deferringSessions.remove(session);
+        }
+    }
+
+    private long readNanos() {
+        return eventLoop.ticker().nanoTime();
     }
 
     private ByteBuf beginRequest(StreamSession session, int type, long tag, long routeId, int updateLength) {
+        if (type == Frames.ANNOUNCE) {
+            session.recordReplacement(routeId);
+        }
+        return beginFrame(session, type, pending.addRequest(session.id, tag, tick), routeId, updateLength);
+    }
+
+    private ByteBuf beginFrame(StreamSession session, int type, int requestId, long routeId, int updateLength) {
         ByteBuf buffer = getOutput();
         long header = (long) type << 24 | ((type == Frames.ANNOUNCE ? 16 : 8) + updateLength);
         buffer.writeLong(header << 32 | Integer.toUnsignedLong(session.id))
-                .writeInt(pending.addRequest(session.id, tag, tick));
+                .writeInt(requestId);
         return type == Frames.ANNOUNCE ? buffer.writeLong(routeId) : buffer;
     }
 
@@ -208,6 +284,7 @@ public final class StreamClient {
 
     void sendWithdraw(StreamSession session, long routeId) {
         if (disconnected == null && session.refusal == null) {
+            session.recordReplacement(routeId);
             ByteBuf buffer = getOutput();
             Frames.writeHeader(buffer, Frames.WITHDRAW, 12);
             buffer.writeInt(session.id).writeLong(routeId);
@@ -225,6 +302,7 @@ public final class StreamClient {
 
     private void endSession(StreamSession session, String cause) {
         session.refusal = Result.refuse(Reason.UNREACHABLE, cause);
+        dropDeferredRoutes(session);
         session.opened.completeExceptionally(new IOException(cause));
         pending.completeSession(session.id, session.refusal);
         sessions.remove(session.id);
@@ -269,6 +347,8 @@ public final class StreamClient {
 
     private void advanceTick() {
         tick++;
+        tickNanos = readNanos();
+        deferringSessions.removeIf(this::sendDeferredRoutes);
         pending.completeUntilTick(tick - timeoutTicks, timedOut);
         int silenceTicks = Math.max(MIN_SILENCE_TICKS, timeoutTicks);
         if (tick - lastReadTick > silenceTicks) {
@@ -298,6 +378,7 @@ public final class StreamClient {
         }
         handshakeBacklog.forEach(ByteBuf::release);
         handshakeBacklog.clear();
+        List.copyOf(deferringSessions).forEach(this::dropDeferredRoutes);
         List<StreamSession> lost = sessions.values().stream()
                 .filter(session -> session.refusal == null)
                 .toList();
@@ -332,14 +413,18 @@ public final class StreamClient {
             }
             int resultStart = start + (type == Frames.RESULT ? 8 : type == Frames.ROUTE_RESULT ? 16 : 12);
             ResultCodec.readResult(bytes, resultStart, end, result);
+            StreamSession session = sessions.get((int) INT.get(bytes, start));
+            if (session == null) {
+                return;
+            }
+            if (type == Frames.ROUTE_RESULT) {
+                session.rate.recordResult(result.reason == Reason.OVERLOADED && result.detail == null, tickNanos);
+            }
             boolean isFirst =
                     type != Frames.VERDICT_CHANGE && pending.completeRequest((int) INT.get(bytes, start + 4), result);
-            // The result of an announce that has timed out here still describes a watched route.
+            // The result of an announce that has timed out or was deferred here still describes a watched route.
             if (!isFirst && type != Frames.RESULT) {
-                StreamSession session = sessions.get((int) INT.get(bytes, start));
-                if (session != null) {
-                    session.listener.onVerdictChange((long) LONG.get(bytes, resultStart - Long.BYTES), result);
-                }
+                session.listener.onVerdictChange((long) LONG.get(bytes, resultStart - Long.BYTES), result);
             }
         }
 

@@ -12,11 +12,19 @@ import org.jspecify.annotations.Nullable;
 public final class StreamSession {
     final int id;
     final StreamListener listener;
+    final SendRate rate;
     final CompletableFuture<Void> opened = new CompletableFuture<>();
 
     /** The result of every request once the session is closed or denied. */
     @Nullable
     Result refusal;
+
+    /** Null while the client has deferred no route. */
+    @Nullable
+    DeferredRoutes deferredRoutes;
+
+    /** The highest that has been announced or withdrawn. */
+    long maxRouteId = Long.MIN_VALUE;
 
     boolean isAccepted;
     boolean isWarm;
@@ -25,10 +33,19 @@ public final class StreamSession {
     /** Each of the node's threads sets and clears a mark of its own. */
     private int staleMarkCount;
 
-    StreamSession(StreamClient client, int id, StreamListener listener) {
+    StreamSession(StreamClient client, int id, StreamListener listener, SendRate rate) {
+        this.rate = rate;
         this.client = client;
         this.id = id;
         this.listener = listener;
+    }
+
+    /** Precedes each announcement or withdrawal of {@code routeId} that is sent at once. */
+    void recordReplacement(long routeId) {
+        maxRouteId = Math.max(maxRouteId, routeId);
+        if (deferredRoutes != null) {
+            deferredRoutes.removeRoute(routeId);
+        }
     }
 
     void countStaleMark(boolean isSet) {

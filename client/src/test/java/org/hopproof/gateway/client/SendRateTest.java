@@ -1,0 +1,76 @@
+package org.hopproof.gateway.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The node is a model in which a refusal costs 40% of a verdict, and refusals come first. Rates are per millisecond. */
+class SendRateTest {
+    private static final long MILLI_NANOS = 1_000_000;
+    private static final int TICK_MILLIS = 50;
+    private static final double REFUSAL_COST = 0.4;
+
+    private final SendRate rate = new SendRate(0);
+    private long nowMillis;
+    private long deferredCount;
+
+    /** Returns the mean rate that the node has served. */
+    private double offerRoutes(int offeredRate, int capacity, int millis) {
+        long servedTotal = 0;
+        for (long endMillis = nowMillis + millis; nowMillis < endMillis; nowMillis++) {
+            int sentCount = 0;
+            if (rate.isLimited()) {
+                rate.refillTokens(nowMillis * MILLI_NANOS);
+            }
+            while (sentCount < offeredRate && (!rate.isLimited() || rate.takeToken())) {
+                sentCount++;
+            }
+            deferredCount += offeredRate - sentCount;
+            int servedCount = (int)
+                    Math.min(sentCount, Math.max(0, (capacity - REFUSAL_COST * sentCount) / (1 - REFUSAL_COST)));
+            for (int index = 0; index < sentCount; index++) {
+                rate.recordResult(index >= servedCount, nowMillis / TICK_MILLIS * TICK_MILLIS * MILLI_NANOS);
+            }
+            servedTotal += servedCount;
+        }
+        return (double) servedTotal / millis;
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1_500, 3_000, 10_000})
+    void floodKeepsNearlyAllOfTheCapacity(int offeredRate) {
+        offerRoutes(offeredRate, 1_000, 1_000);
+
+        assertThat(offerRoutes(offeredRate, 1_000, 1_000)).isGreaterThan(950);
+    }
+
+    @Test
+    void limitFollowsTheCapacityInBothDirections() {
+        offerRoutes(3_000, 1_000, 1_000);
+
+        offerRoutes(3_000, 300, 1_500);
+        assertThat(offerRoutes(3_000, 300, 500)).isGreaterThan(270);
+
+        offerRoutes(3_000, 1_000, 500);
+        assertThat(offerRoutes(3_000, 1_000, 500)).isGreaterThan(950);
+    }
+
+    @Test
+    void sessionWithFewRefusalsIsNeverLimited() {
+        offerRoutes(30, 5, 2_000);
+
+        assertThat(deferredCount).isZero();
+    }
+
+    @Test
+    void limitEndsAfterTheFlood() {
+        offerRoutes(3_000, 1_000, 1_000);
+        assertThat(rate.isLimited()).isTrue();
+
+        offerRoutes(10, 1_000, 1_200);
+
+        assertThat(rate.isLimited()).isFalse();
+    }
+}
