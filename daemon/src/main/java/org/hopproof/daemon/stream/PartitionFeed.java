@@ -1,5 +1,6 @@
 package org.hopproof.daemon.stream;
 
+import java.util.function.Supplier;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import org.hopproof.gateway.client.Frames;
@@ -21,12 +22,12 @@ final class PartitionFeed {
         batch.getBuffer(end - start).writeBytes(bytes, start, end - start);
     }
 
-    /** Makes {@code session} known to the group, in order with the frames. */
-    void openSession(ServerSession session) {
-        group.addOpeningSession(session);
+    /** Makes a session known to the group, in order with the frames. */
+    void openSession(int sessionId, Supplier<ServerSession> factory) {
+        group.addOpeningSession(factory);
         ByteBuf buffer = batch.getBuffer();
         Frames.writeHeader(buffer, Frames.OPEN, Integer.BYTES);
-        buffer.writeInt(session.id);
+        buffer.writeInt(sessionId);
     }
 
     void flush() {

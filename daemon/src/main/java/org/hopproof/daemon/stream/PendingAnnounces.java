@@ -1,7 +1,6 @@
 package org.hopproof.daemon.stream;
 
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
-import java.util.Arrays;
 
 /**
  * By route id, the request ids of one session's announcements that have no result yet. Not thread-safe.
@@ -120,7 +119,7 @@ final class PendingAnnounces {
             start = 0;
             end = 0;
             if (list.length > 2 * RETAINED_CAPACITY) {
-                list = Arrays.copyOf(list, 2 * RETAINED_CAPACITY);
+                list = new long[2 * RETAINED_CAPACITY];
             }
         }
         while (start < end && list[2 * start + 1] == NO_REQUEST) {

@@ -229,9 +229,11 @@ final class ServerConnection extends FrameDecoder {
                 .toArray(PartitionFeed[]::new);
         Address address = Address.of((InetSocketAddress) channel.remoteAddress());
         VerifierClient client = login.verifier.createClient("stream " + address);
-        for (int partition = 0; partition < loops.size(); partition++) {
+        for (int index = 0; index < loops.size(); index++) {
+            int partition = index;
             PartitionFeed feed = login.feeds[partition];
-            feed.openSession(new ServerSession(sessionId, feed.group, client, login.partitioner, partition));
+            feed.openSession(
+                    sessionId, () -> new ServerSession(sessionId, feed.group, client, login.partitioner, partition));
         }
     }
 

@@ -1,5 +1,6 @@
 package org.hopproof.daemon.stream;
 
+import java.util.function.Supplier;
 import static org.hopproof.core.crypto.Sha256.INT;
 
 import io.netty.buffer.ByteBuf;
@@ -20,7 +21,7 @@ final class SessionGroup {
     final FlowControl flow;
     final ByteBufAllocator allocator;
     private final int version;
-    private final Queue<ServerSession> openingSessions = new ConcurrentLinkedQueue<>();
+    private final Queue<Supplier<ServerSession>> openingSessions = new ConcurrentLinkedQueue<>();
     private final Int2ObjectOpenHashMap<ServerSession> sessions = new Int2ObjectOpenHashMap<>();
     private final FrameBuffer output;
     private final Runnable flushTask = this::flushOutput;
@@ -34,9 +35,11 @@ final class SessionGroup {
         output = new FrameBuffer(allocator, flow::sendFrames);
     }
 
-    /** Supplies the session for the next OPEN frame in this group's batches. Called on the connection's event loop. */
-    void addOpeningSession(ServerSession session) {
-        openingSessions.add(session);
+    /** Supplies the session for the next OPEN frame in this group's batches. Called on the connection's event loop. The session is
+     * created on its own, so that it shares no cache line with that loop's objects.
+     */
+    void addOpeningSession(Supplier<ServerSession> factory) {
+        openingSessions.add(factory);
     }
 
     /** Releases {@code batch}. */
@@ -62,7 +65,7 @@ final class SessionGroup {
             int sessionId = (int) INT.get(frames, start + Frames.HEADER_LENGTH);
             end = start + Frames.HEADER_LENGTH + Frames.getBodyLength(header);
             if (Frames.getType(header) == Frames.OPEN) {
-                sessions.put(sessionId, openingSessions.remove());
+                sessions.put(sessionId, openingSessions.remove().get());
             } else if (Frames.getType(header) == Frames.CLOSE) {
                 loop.endBatches();
                 sessions.remove(sessionId).close();
