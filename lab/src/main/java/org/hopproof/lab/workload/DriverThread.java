@@ -33,7 +33,7 @@ final class DriverThread {
     private final Map<Address, HostConnection> connections = new HashMap<>();
     private final List<SimulatedRouter> routers = new ArrayList<>();
 
-    /** A request's tag is its sender's key in the upper half and the update's position in the lower. */
+    /** A request's tag is its sender's key in the upper half and the update's index in the lower. */
     private final Int2ObjectOpenHashMap<Sender> senders = new Int2ObjectOpenHashMap<>();
 
     private int nextSenderKey;
@@ -53,8 +53,9 @@ final class DriverThread {
     CompletableFuture<Void> connectHosts(List<List<ClientProfile>> profilesBySlot) {
         for (List<ClientProfile> profiles : profilesBySlot) {
             SimulatedRouter router = new SimulatedRouter(profiles.get(0).asn());
+            Listener listener = new Listener(router.asn, routers.size());
             routers.add(router);
-            profiles.forEach(profile -> router.addHost(profile, getConnection(profile), new Listener(router.asn)));
+            profiles.forEach(profile -> router.addHost(profile, getConnection(profile), listener));
         }
         eventLoop.scheduleWithFixedDelay(
                 this::checkConnections, CHECK_INTERVAL_MILLIS, CHECK_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
@@ -119,14 +120,16 @@ final class DriverThread {
 
     private final class Listener implements StreamListener {
         private final int asn;
+        private final int routerSlot;
 
-        Listener(int asn) {
+        Listener(int asn, int routerSlot) {
+            this.routerSlot = routerSlot;
             this.asn = asn;
         }
 
         @Override
         public void onResult(long tag, Result result) {
-            senders.get((int) (tag >>> 32)).onResult((int) tag, result);
+            senders.get((int) (tag >>> 32)).onResult(routerSlot, (int) tag, result);
         }
 
         @Override

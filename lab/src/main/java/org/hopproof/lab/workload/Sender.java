@@ -106,11 +106,11 @@ final class Sender implements Runnable {
             completeIfDone();
         } else if (session == null) {
             String detail = "verifier " + Asn.format(workload.getVerifier(updates.indices[position])) + " has no node";
-            recordResult(position, Result.refuse(Reason.UNREACHABLE, detail));
+            recordResult(routerSlot, updates.indices[position], Result.refuse(Reason.UNREACHABLE, detail));
         } else {
             session.sendEncoded(
                     operation == Operation.ANNOUNCE.ordinal(),
-                    tagBase | position,
+                    tagBase | updates.indices[position],
                     updates.routeIds[position],
                     updates.getBlock(position),
                     updates.getStartOffset(position),
@@ -118,23 +118,26 @@ final class Sender implements Runnable {
         }
     }
 
-    /** An update that was lost with its connection goes to a standby, and keeps its scheduled time. */
-    void onResult(int position, Result result) {
+    /**
+     * An update that was lost with its connection goes to a standby, and keeps its scheduled time. Any other result reads nothing
+     * of {@link #updates}, which has left the processor's cache by then.
+     */
+    void onResult(int routerSlot, int index, Result result) {
         if (result.verdict == Verdict.REFUSED
                 && result.reason == Reason.UNREACHABLE
-                && thread.getRouter(updates.routerSlots[position]).canResend()) {
-            sendUpdate(position);
+                && thread.getRouter(routerSlot).canResend()) {
+            sendUpdate(Arrays.binarySearch(updates.indices, index));
         } else {
-            recordResult(position, result);
+            recordResult(routerSlot, index, result);
         }
     }
 
-    private void recordResult(int position, Result result) {
+    private void recordResult(int routerSlot, int index, Result result) {
         try {
-            long dueNanos = updates.dueNanos[position];
+            long dueNanos = workload.getTimeNanos(index);
             long latencyNanos = System.nanoTime() - startNanos - dueNanos;
-            report.recordResult(routerTotals[updates.routerSlots[position] + 1], result, dueNanos, latencyNanos);
-            inspector.onResult(updates.indices[position], result, latencyNanos);
+            report.recordResult(routerTotals[routerSlot + 1], result, dueNanos, latencyNanos);
+            inspector.onResult(index, result, latencyNanos);
         } catch (RuntimeException e) {
             completion.completeExceptionally(e);
         }
