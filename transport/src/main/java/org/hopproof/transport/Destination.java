@@ -36,6 +36,9 @@ final class Destination {
     /** A host that stays late after a comparison is probably overloaded, and probes add to its load. */
     private static final int LATE_COMPARISON_INTERVAL_MILLIS = 5_000;
 
+    /** An alternate route that is found more often stays when the usual route only ties with it, since that one's delay recurs. */
+    private static final int MAX_RECURRENCE_COUNT = 2;
+
     final int hostIndex;
     final AttemptRing attempts = new AttemptRing();
     final LateReplyDetector lateReplyDetector = new LateReplyDetector();
@@ -106,6 +109,11 @@ final class Destination {
 
     /** Whether a comparison has found {@link #alternateRoute}. The delay that it saw may be brief, so the comparison is repeated. */
     private boolean isAlternateRouteCompared;
+
+    /** The consecutive comparisons that have found {@link #recurringRoute}, each within a minute of the last. */
+    private int recurrenceCount;
+
+    private @Nullable Route recurringRoute;
 
     /** By position in the host's route, its last reported round trip to that relay, and when that was reported or requested. */
     private final int[] accessMillis = {UNKNOWN_MILLIS, UNKNOWN_MILLIS};
@@ -253,7 +261,8 @@ final class Destination {
         if (fallbackRoute == null) {
             return fasterRoute;
         }
-        if (fasterRoute != null || (!fallbackRoute.equals(alternateRoute) && running.hasReply(fallbackRoute))) {
+        boolean isTie = !fallbackRoute.equals(alternateRoute) && running.hasReply(fallbackRoute);
+        if (fasterRoute != null || (isTie && recurrenceCount <= MAX_RECURRENCE_COUNT)) {
             alternateRoute = null;
         }
         return null;
@@ -270,6 +279,9 @@ final class Destination {
         comparison = null;
         avoidRoute(-1, -1, nowMillis);
         alternateRouteSearch = null;
+        boolean isRecurrence = route.equals(recurringRoute) && nowMillis - alternateRouteStartMillis <= 2 * AVOID_MILLIS;
+        recurrenceCount = isRecurrence ? recurrenceCount + 1 : 1;
+        recurringRoute = route;
         alternateRoute = route;
         alternateRouteStartMillis = nowMillis;
         isAlternateRouteCompared = searchedRoute == null;

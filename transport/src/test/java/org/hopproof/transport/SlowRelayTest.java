@@ -1,7 +1,6 @@
 package org.hopproof.transport;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.hopproof.transport.TransportFixture.answered;
 
 import java.nio.ByteBuffer;
@@ -20,7 +19,6 @@ import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
-import org.hopproof.net.KnownIssue;
 import org.hopproof.net.Polling;
 import org.hopproof.relay.link.Frames;
 import org.hopproof.relay.link.RoundTripEstimator;
@@ -426,14 +424,10 @@ class SlowRelayTest {
         }
     }
 
-    /** Any exception becomes a failed assertion, which is all that {@link KnownIssue} excuses. */
-    @Test
-    @KnownIssue
-    void recurringAlternateRouteOutlastsTheIntervalBetweenDelays() {
-        assertThatCode(() -> assertThat(isAlternateRouteKeptAfterDelays(4))
-                        .as("the alternate route is kept")
-                        .isTrue())
-                .doesNotThrowAnyException();
+    @ParameterizedTest
+    @CsvSource({"2, false", "3, true", "4, true"})
+    void recurringAlternateRouteOutlastsTheIntervalBetweenDelays(int delayCount, boolean isKept) throws Exception {
+        assertThat(isAlternateRouteKeptAfterDelays(delayCount)).isEqualTo(isKept);
     }
 
     /** The initial route loses a comparison every 2.5 s, and ties with the alternate route at the check a second later. */
