@@ -8,7 +8,8 @@ import java.util.List;
  * collector's pauses. {@code AlwaysPreTouch} would move a whole later expansion there. See journal/jit-warm-up.md.
  */
 final class HeapPreTouch {
-    private static final long BYTES_PER_NETWORK = 160 * 1024;
+    /** With 40,000 networks, the young generations and the tables of 20,000,000 routes. */
+    private static final long BYTES_PER_NETWORK = 320 * 1024;
 
     /** With its header, such an array fills whole heap regions. */
     private static final int CHUNK_BYTES = (8 << 20) - 64;
