@@ -279,7 +279,8 @@ final class Destination {
         comparison = null;
         avoidRoute(-1, -1, nowMillis);
         alternateRouteSearch = null;
-        boolean isRecurrence = route.equals(recurringRoute) && nowMillis - alternateRouteStartMillis <= 2 * AVOID_MILLIS;
+        boolean isRecurrence =
+                route.equals(recurringRoute) && nowMillis - alternateRouteStartMillis <= 2 * AVOID_MILLIS;
         recurrenceCount = isRecurrence ? recurrenceCount + 1 : 1;
         recurringRoute = route;
         alternateRoute = route;

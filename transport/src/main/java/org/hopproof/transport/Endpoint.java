@@ -130,7 +130,7 @@ public final class Endpoint implements QuestionSender.Factory, SealedAnswerSourc
         return loops.get(0).links.getStatuses().stream().anyMatch(RelayStatus::isConnected);
     }
 
-    /** Returns whether all links are open, their relays have reported, and a sample of the hosts has replied. */
+    /** Returns whether all links are open, their relays have reported, and the other hosts know its key. */
     boolean isSettled() {
         List<RelayStatus> relays = getRelayStatuses();
         HealthMonitor monitor = loops.get(0).monitor;

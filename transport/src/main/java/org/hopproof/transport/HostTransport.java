@@ -1,5 +1,7 @@
 package org.hopproof.transport;
 
+import static org.hopproof.transport.HealthMonitor.streamServingHosts;
+
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -72,7 +74,7 @@ public final class HostTransport implements AutoCloseable {
         return endpoint;
     }
 
-    /** Completes once this host has its relays and reaches a sample of the hosts, or has tried for some seconds. */
+    /** Completes once this host has its relays and the other hosts know its key, or has tried for some seconds. */
     public CompletableFuture<Void> whenSettled() {
         Waiter waiter = new Waiter();
         waiters.add(waiter);
@@ -125,10 +127,6 @@ public final class HostTransport implements AutoCloseable {
                 endpoint.getRejectedMessageCount());
     }
 
-    private static IntStream streamServingHosts(Directory directory) {
-        return IntStream.range(0, directory.getHostCount()).filter(index -> directory.getHostedCount(index) > 0);
-    }
-
     private void handleSync(LogView unused) {
         wakeups.release();
     }
@@ -164,8 +162,7 @@ public final class HostTransport implements AutoCloseable {
             waiter.startNanos = System.nanoTime();
         }
         int hostCount = mirror.getView().directory().getHostCount();
-        long limitMillis =
-                Timing.LINK_TIMEOUT_MILLIS + (waiter.wasConnected ? 0 : LogMirror.getIntervalMillis(hostCount));
+        long limitMillis = Timing.LINK_TIMEOUT_MILLIS + LogMirror.getIntervalMillis(hostCount);
         if (endpoint.isSettled()
                 || System.nanoTime() - waiter.startNanos > TimeUnit.MILLISECONDS.toNanos(limitMillis)) {
             waiters.remove(waiter);

@@ -173,23 +173,17 @@ class HostTransportTest {
     }
 
     @Test
-    void hostDerivesSessionsOnlyWithItsSample() throws Exception {
+    void hostOfALargeFederationSettlesWithoutContactingAnother() throws Exception {
         addRelay();
-        int otherCount = 4 * HealthMonitor.SAMPLE_SIZE;
+        int otherCount = HealthMonitor.MAX_WATCHED_COUNT;
         for (int asn = 2; asn < 2 + otherCount; asn++) {
             network.addMember(asn, Identity.generate(), new HostRoute(new MessageKeys().getPublicKey(), new int[] {0}));
         }
         HostTransport host = startHost(admitMember(1));
-        Polling.waitUntil(() -> host.countReachableHosts() > 0);
+        Polling.waitUntil(host.getEndpoint()::isSettled);
         List<Peer> others = IntStream.range(0, otherCount)
                 .mapToObj(host.getEndpoint().peers::findPeer)
                 .toList();
-        // The sample begins with the host itself.
-        List<Peer> sample = others.subList(0, HealthMonitor.SAMPLE_SIZE - 1);
-        Polling.waitUntil(() -> sample.stream().allMatch(peer -> peer.findOutbound() != null));
-
-        sample.forEach(peer -> peer.recordReply(false));
-        host.whenSettled().join();
         CompletableFuture<Void> ticks = new CompletableFuture<>();
         host.getEndpoint().executeOnFirstLoop(loop -> {
             IntStream.range(0, otherCount).forEach(tick -> loop.monitor.runTick(loop.readMillis()));
@@ -197,8 +191,7 @@ class HostTransportTest {
         });
         ticks.join();
 
-        assertThat(others.subList(sample.size(), otherCount))
-                .allMatch(peer -> peer.findOutbound() == null && !peer.isProbeOutstanding());
+        assertThat(others).allMatch(peer -> peer.findOutbound() == null && !peer.isProbeOutstanding());
     }
 
     @Test

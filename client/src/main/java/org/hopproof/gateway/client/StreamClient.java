@@ -1,8 +1,5 @@
 package org.hopproof.gateway.client;
 
-import java.util.HashSet;
-import java.util.Objects;
-import java.util.Set;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.hopproof.core.crypto.Sha256.INT;
 import static org.hopproof.core.crypto.Sha256.LONG;
@@ -21,8 +18,11 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import org.hopproof.core.path.Update;
@@ -191,7 +191,9 @@ public final class StreamClient {
             refuseRequest(session, type, tag, routeId, refusal);
             return;
         }
-        if (type == Frames.ANNOUNCE && isBeyondRate(session, routeId) && deferRoute(session, routeId, bytes, start, end)) {
+        if (type == Frames.ANNOUNCE
+                && isBeyondRate(session, routeId)
+                && deferRoute(session, routeId, bytes, start, end)) {
             session.listener.onResult(tag, DEFERRED);
         } else {
             writeIfFull(beginRequest(session, type, tag, routeId, end - start).writeBytes(bytes, start, end - start));
@@ -252,8 +254,7 @@ public final class StreamClient {
     private ByteBuf beginFrame(StreamSession session, int type, int requestId, long routeId, int updateLength) {
         ByteBuf buffer = getOutput();
         long header = (long) type << 24 | ((type == Frames.ANNOUNCE ? 16 : 8) + updateLength);
-        buffer.writeLong(header << 32 | Integer.toUnsignedLong(session.id))
-                .writeInt(requestId);
+        buffer.writeLong(header << 32 | Integer.toUnsignedLong(session.id)).writeInt(requestId);
         return type == Frames.ANNOUNCE ? buffer.writeLong(routeId) : buffer;
     }
 

@@ -28,8 +28,8 @@ class SendRateTest {
                 sentCount++;
             }
             deferredCount += offeredRate - sentCount;
-            int servedCount = (int)
-                    Math.min(sentCount, Math.max(0, (capacity - REFUSAL_COST * sentCount) / (1 - REFUSAL_COST)));
+            int servedCount =
+                    (int) Math.min(sentCount, Math.max(0, (capacity - REFUSAL_COST * sentCount) / (1 - REFUSAL_COST)));
             for (int index = 0; index < sentCount; index++) {
                 rate.recordResult(index >= servedCount, nowMillis / TICK_MILLIS * TICK_MILLIS * MILLI_NANOS);
             }

@@ -1,8 +1,8 @@
 package org.hopproof.daemon.stream;
 
-import java.util.function.Supplier;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
+import java.util.function.Supplier;
 import org.hopproof.gateway.client.Frames;
 
 /** Passes one connection's frames for one verifier loop to their {@link SessionGroup}. Runs on the connection's loop. */

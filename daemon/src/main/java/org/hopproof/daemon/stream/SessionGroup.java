@@ -1,6 +1,5 @@
 package org.hopproof.daemon.stream;
 
-import java.util.function.Supplier;
 import static org.hopproof.core.crypto.Sha256.INT;
 
 import io.netty.buffer.ByteBuf;
@@ -8,6 +7,7 @@ import io.netty.buffer.ByteBufAllocator;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.Supplier;
 import org.hopproof.core.verdict.Result;
 import org.hopproof.gateway.client.Frames;
 import org.hopproof.gateway.client.ResultCodec;
