@@ -127,6 +127,8 @@ public final class HostWorker {
                 .join();
         appendForEachHost(SyncingHost::createBinding);
         appendForEachHost(SyncingHost::createRoute);
+        // The operator is exempt from the limit on all members' commands.
+        appendForEachHost((host, known) -> host.createCommit(known, 1));
         Directory current = syncDirectory();
         Identity sender = Identity.generate();
         SyncingHost first = hosts.get(0);

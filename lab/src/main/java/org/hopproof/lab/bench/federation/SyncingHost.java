@@ -81,20 +81,20 @@ final class SyncingHost {
         return Commands.setHostRoute(current, asn, keys, identity.getFingerprint(), route);
     }
 
-    /** Returns the first commit and register, for {@code sender} to submit, so that this host has not yet connected. */
+    /** Returns the first register, for {@code sender} to submit, so that this host has not yet connected. */
     Transaction createFirstWrite(Directory current, Fingerprint sender) {
         Transaction transaction = new Transaction(
                 asn,
                 null,
                 Writers.of(identity.getFingerprint(), sender),
                 createRandomBytes(CIPHERTEXT_LENGTH),
-                List.of(createCommit(current, 1)),
+                List.of(),
                 SessionGrant.sign(current.getFederation(), asn, keys.getSigner(), sender));
         writtenHash = transaction.computeHash();
         return transaction;
     }
 
-    private Command createCommit(Directory current, int epoch) {
+    Command createCommit(Directory current, int epoch) {
         return Commands.commit(current, asn, keys, epoch, current.getSize(), createRandomBytes(32));
     }
 
