@@ -1,5 +1,6 @@
 package org.hopproof.log.replica;
 
+import io.netty.channel.EventLoop;
 import io.microraft.RaftNode;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
@@ -90,6 +91,7 @@ public final class LogReplica implements AutoCloseable {
     private final DataDirectory data;
     private final Transport clientTransport;
     private final Transport replicaTransport;
+    private final Transport relayTransport;
     private final LogStateMachine stateMachine;
     private final Recovery recovery;
     private final HistoryFetcher historyFetcher;
@@ -111,6 +113,7 @@ public final class LogReplica implements AutoCloseable {
         int clientThreadCount = Math.min(4, Runtime.getRuntime().availableProcessors());
         clientTransport = new Transport("log-clients", clientThreadCount, environment.interceptor());
         replicaTransport = new Transport("log-replicas", 1, environment.interceptor());
+        relayTransport = new Transport("log-relays", 1, environment.interceptor());
         PeerConnections peers = new PeerConnections(replicaTransport, identity);
         feed = new DirectoryFeed(Directory.createEmpty(federation), history);
         stateMachine = new LogStateMachine(feed, history, ciphertexts, stopped::completeExceptionally);
@@ -189,7 +192,6 @@ public final class LogReplica implements AutoCloseable {
         try {
             RpcServer.listen(
                     replica.clientTransport,
-                    replica.replicaTransport.getNextEventLoop(),
                     config.listen(),
                     identity,
                     Method.class,
@@ -291,6 +293,15 @@ public final class LogReplica implements AutoCloseable {
                 .orElse(null);
     }
 
+    /** Hosts' handshakes must delay neither heartbeats nor head reads, so replicas and shared relays each have an event loop. */
+    @Nullable
+    EventLoop findEventLoop(Fingerprint key) {
+        if (findReplica(key) != null) {
+            return replicaTransport.getNextEventLoop();
+        }
+        return relayedReads.isSharedRelay(key) ? relayTransport.getNextEventLoop() : null;
+    }
+
     Directory getDirectory() {
         return feed.getDirectory();
     }
@@ -375,6 +386,7 @@ public final class LogReplica implements AutoCloseable {
             metricsServer.close();
         }
         clientTransport.close();
+        relayTransport.close();
         replicaTransport.close();
         relayedReads.close();
         committer.close();

@@ -1,5 +1,6 @@
 package org.hopproof.log.replica;
 
+import org.hopproof.net.Fingerprint;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.util.concurrent.DefaultThreadFactory;
@@ -95,10 +96,14 @@ final class RelayedReadService implements AutoCloseable {
                                 HostRelays.find(feed.getDirectory(), host.key()).toBytes())));
     }
 
-    private void requireSharedRelay(ClientService.Client client) {
+    boolean isSharedRelay(Fingerprint key) {
         Directory directory = feed.getDirectory();
-        RelayRecord relay = directory.findRelay(directory.findRelayIndex(client.key()));
-        if (relay == null || !relay.isShared()) {
+        RelayRecord relay = directory.findRelay(directory.findRelayIndex(key));
+        return relay != null && relay.isShared();
+    }
+
+    private void requireSharedRelay(ClientService.Client client) {
+        if (!isSharedRelay(client.key())) {
             throw new CompletionException(
                     new RpcException(RpcException.Code.DENIED, "only a shared relay may carry head reads"));
         }

@@ -1,5 +1,6 @@
 package org.hopproof.log.replica;
 
+import io.netty.channel.EventLoop;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.io.IOException;
@@ -38,6 +39,11 @@ final class ReplicaSession implements RpcServer.Session<Method> {
             return RpcServer.Access.CLIENT;
         }
         return replica.findReplica(key) == null ? RpcServer.Access.NONE : RpcServer.Access.REPLICA;
+    }
+
+    @Override
+    public @Nullable EventLoop findEventLoop() {
+        return replica.findEventLoop(key);
     }
 
     @Override

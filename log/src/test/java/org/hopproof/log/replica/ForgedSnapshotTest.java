@@ -72,7 +72,6 @@ class ForgedSnapshotTest {
         Identity identity = Identity.generate();
         var listener = RpcServer.listen(
                 transport,
-                transport.getNextEventLoop(),
                 new Address("127.0.0.1", 0),
                 identity,
                 Method.class,

@@ -38,8 +38,7 @@ import org.slf4j.LoggerFactory;
  * directory; until its session is authorized, a connection may send only small frames and is closed after a timeout.
  * A client's idle connection is closed too, since a half-open one would count against that client's limit for hours.
  *
- * <p>Another replica's connection moves to a separate event loop after its handshake, so that hosts cannot delay
- * heartbeats.
+ * <p>A session may move its connection to another event loop after the handshake, so that others' handshakes cannot delay it.
  */
 public final class RpcServer<M extends Enum<M>> extends FrameHandler {
     /** The limit on a host's request. */
@@ -51,9 +50,14 @@ public final class RpcServer<M extends Enum<M>> extends FrameHandler {
         REPLICA
     }
 
-    /** Serves one connection. Called on its event loop. */
+    /** Serves one connection. Called on its present event loop. */
     public interface Session<M> {
         Access getAccess();
+
+        /** Returns the event loop for the connection's requests, or null for that of its handshake. */
+        default @Nullable EventLoop findEventLoop() {
+            return null;
+        }
 
         /** Returns the response's payload as a heap buffer. */
         CompletableFuture<ByteBuf> handleRequest(M method, byte[] payload) throws IOException;
@@ -76,7 +80,6 @@ public final class RpcServer<M extends Enum<M>> extends FrameHandler {
     private record Listener<M>(
             Class<M> methods,
             Function<Fingerprint, Session<M>> sessions,
-            EventLoop replicaLoop,
             AtomicInteger unauthorizedCount,
             TransferQueue transfers,
             RateLimiter versionWarnings,
@@ -96,35 +99,32 @@ public final class RpcServer<M extends Enum<M>> extends FrameHandler {
 
     public static <M extends Enum<M>> Channel listen(
             Transport transport,
-            EventLoop replicaLoop,
             Address address,
             Identity identity,
             Class<M> methods,
             Function<Fingerprint, Session<M>> sessions)
             throws IOException {
-        return listen(transport, replicaLoop, address, identity, methods, sessions, CLIENT_IDLE_TIMEOUT);
+        return listen(transport, address, identity, methods, sessions, CLIENT_IDLE_TIMEOUT);
     }
 
     static <M extends Enum<M>> Channel listen(
             Transport transport,
-            EventLoop replicaLoop,
             Address address,
             Identity identity,
             Class<M> methods,
             Function<Fingerprint, Session<M>> sessions,
             Duration clientIdleTimeout)
             throws IOException {
-        return transport.listen(address, createAcceptor(replicaLoop, identity, methods, sessions, clientIdleTimeout));
+        return transport.listen(address, createAcceptor(identity, methods, sessions, clientIdleTimeout));
     }
 
-    /** Returns the initializer of connections that another listener has accepted. Its sessions are those of clients. */
+    /** Returns the initializer of connections that another listener has accepted. */
     public static <M extends Enum<M>> Consumer<Channel> createAcceptor(
-            EventLoop eventLoop, Identity identity, Class<M> methods, Function<Fingerprint, Session<M>> sessions) {
-        return createAcceptor(eventLoop, identity, methods, sessions, CLIENT_IDLE_TIMEOUT);
+            Identity identity, Class<M> methods, Function<Fingerprint, Session<M>> sessions) {
+        return createAcceptor(identity, methods, sessions, CLIENT_IDLE_TIMEOUT);
     }
 
     private static <M extends Enum<M>> Consumer<Channel> createAcceptor(
-            EventLoop replicaLoop,
             Identity identity,
             Class<M> methods,
             Function<Fingerprint, Session<M>> sessions,
@@ -133,7 +133,6 @@ public final class RpcServer<M extends Enum<M>> extends FrameHandler {
         Listener<M> listener = new Listener<>(
                 methods,
                 sessions,
-                replicaLoop,
                 new AtomicInteger(),
                 new TransferQueue(),
                 new RateLimiter(System::nanoTime, 1, 1),
@@ -159,12 +158,17 @@ public final class RpcServer<M extends Enum<M>> extends FrameHandler {
             channel.close();
         } else if (event instanceof SslHandshakeCompletionEvent handshake
                 && handshake.isSuccess()
-                && session == null
-                && getSession().getAccess() == Access.REPLICA) {
-            releaseUnauthorizedCount();
+                && session == null) {
+            EventLoop targetLoop = getSession().findEventLoop();
+            if (targetLoop == null) {
+                return;
+            }
+            if (getSession().getAccess() != Access.NONE) {
+                releaseUnauthorizedCount();
+            }
             isPaused = true;
             channel.deregister()
-                    .addListener(deregistered -> listener.replicaLoop()
+                    .addListener(deregistered -> targetLoop
                             .register(channel)
                             .addListener(registered -> {
                                 isPaused = !registered.isSuccess();

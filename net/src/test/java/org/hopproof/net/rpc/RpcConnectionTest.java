@@ -1,5 +1,6 @@
 package org.hopproof.net.rpc;
 
+import io.netty.channel.EventLoop;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.ByteBuf;
@@ -46,7 +47,7 @@ class RpcConnectionTest {
         }
     };
 
-    private final class ClientSession implements RpcServer.Session<Method> {
+    private class ClientSession implements RpcServer.Session<Method> {
         @Override
         public RpcServer.Access getAccess() {
             return RpcServer.Access.CLIENT;
@@ -71,10 +72,35 @@ class RpcConnectionTest {
         transport.close();
     }
 
+    @Test
+    void movedConnectionIsServedWhileTheEventLoopOfHandshakesIsBusy() throws IOException {
+        CompletableFuture<Void> released = new CompletableFuture<>();
+        try (Transport handshakes = new Transport("rpc-test-handshakes", 1, Transport.Interceptor.NONE)) {
+            Channel server = RpcServer.listen(
+                    handshakes, new Address("127.0.0.1", 0), identity, Method.class, key -> new ClientSession() {
+                        @Override
+                        public EventLoop findEventLoop() {
+                            return transport.getNextEventLoop();
+                        }
+                    });
+            HostRecord record =
+                    new HostRecord(Address.of((InetSocketAddress) server.localAddress()), identity.getFingerprint());
+            RpcClient client = new RpcClient(transport, identity, record, null);
+            Polling.waitUntil(() -> client.call(Method.SYNC, new byte[0])
+                    .handle((response, failure) -> failure == null)
+                    .join());
+            handshakes.getNextEventLoop().execute(released::join);
+            try {
+                assertThat(client.call(Method.SYNC, new byte[0]).join()).hasSize(Long.BYTES);
+            } finally {
+                released.complete(null);
+            }
+        }
+    }
+
     private RpcClient connectClient(Duration idleTimeout) throws IOException {
         Channel server = RpcServer.listen(
                 transport,
-                transport.getNextEventLoop(),
                 new Address("127.0.0.1", 0),
                 identity,
                 Method.class,

@@ -1,5 +1,6 @@
 package org.hopproof.relay.log;
 
+import java.util.concurrent.ConcurrentHashMap;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
@@ -32,17 +33,22 @@ import org.hopproof.net.rpc.RpcClient;
 import org.hopproof.net.rpc.RpcException;
 import org.hopproof.net.rpc.RpcServer;
 
-/** Runs a {@link LogProxy} on one event loop, with its connections from hosts and one to each replica. Thread-safe. */
+/** Runs a {@link LogProxy} on one event loop, with its connections from hosts and one to each replica. Handshakes have another event loop, so that they delay no connected host. Thread-safe. */
 public final class LogServer implements AutoCloseable {
     /** A host needs one. Those of its earlier processes may stay for a minute. */
     private static final int MAX_CONNECTIONS_PER_HOST = 16;
 
+    /** About half a second of work. A further host is refused at once; it would otherwise time out after its handshake had cost as much. */
+    private static final int MAX_WAITING_HANDSHAKE_COUNT = 256;
+
+    private final Transport handshakeTransport;
+    private final AtomicInteger waitingHandshakeCount = new AtomicInteger();
     private final Transport transport;
     private final EventLoop eventLoop;
     private final LogProxy proxy;
     private final Consumer<Channel> acceptor;
     private final Map<HostRecord, RpcClient> connectionsByReplica = new HashMap<>();
-    private final Object2IntOpenHashMap<Fingerprint> connectionCountsByHost = new Object2IntOpenHashMap<>();
+    private final Map<Fingerprint, Integer> connectionCountsByHost = new ConcurrentHashMap<>();
     private final AtomicInteger connectionCount = new AtomicInteger();
     private final LongAdder sentByteCount = new LongAdder();
 
@@ -54,6 +60,7 @@ public final class LogServer implements AutoCloseable {
             LongSupplier congestedMillisSupplier,
             Environment environment) {
         transport = new Transport("relay-log", 1, environment.interceptor());
+        handshakeTransport = new Transport("relay-log-handshakes", 1, environment.interceptor());
         eventLoop = transport.getNextEventLoop();
         proxy = new LogProxy(
                 new LogProxy.Ports() {
@@ -91,23 +98,27 @@ public final class LogServer implements AutoCloseable {
                     }
                 },
                 environment.clock());
-        acceptor = RpcServer.createAcceptor(eventLoop, identity, RelayMethod.class, HostSession::new);
+        acceptor = RpcServer.createAcceptor(identity, RelayMethod.class, HostSession::new);
     }
 
-    /** Moves {@code channel} to this server's event loop, adds the handlers, and then runs {@code listener} there. */
+    /** Moves {@code channel} to the event loop of handshakes, adds the handlers, and then runs {@code listener} there. */
     void adoptConnection(Channel channel, Runnable listener) {
-        channel.deregister().addListener(deregistered -> {
-            try {
-                eventLoop.register(channel).addListener(registered -> {
-                    if (registered.isSuccess() && channel.isActive()) {
-                        acceptor.accept(channel);
-                        listener.run();
-                    }
-                });
-            } catch (RejectedExecutionException closed) {
-                channel.close();
-            }
-        });
+        if (waitingHandshakeCount.get() >= MAX_WAITING_HANDSHAKE_COUNT) {
+            channel.close();
+            return;
+        }
+        waitingHandshakeCount.incrementAndGet();
+        channel.deregister()
+                .addListener(deregistered -> handshakeTransport
+                        .getNextEventLoop()
+                        .register(channel)
+                        .addListener(registered -> {
+                            waitingHandshakeCount.decrementAndGet();
+                            if (registered.isSuccess() && channel.isActive()) {
+                                acceptor.accept(channel);
+                                listener.run();
+                            }
+                        }));
     }
 
     public void addMetrics(MetricSet metrics) {
@@ -117,6 +128,7 @@ public final class LogServer implements AutoCloseable {
 
     @Override
     public void close() {
+        handshakeTransport.close();
         transport.close();
     }
 
@@ -126,13 +138,18 @@ public final class LogServer implements AutoCloseable {
 
         HostSession(Fingerprint host) {
             this.host = host;
-            isWithinLimit = connectionCountsByHost.addTo(host, 1) < MAX_CONNECTIONS_PER_HOST;
+            isWithinLimit = connectionCountsByHost.merge(host, 1, Integer::sum) <= MAX_CONNECTIONS_PER_HOST;
             connectionCount.incrementAndGet();
         }
 
         @Override
         public RpcServer.Access getAccess() {
             return isWithinLimit && proxy.findHostIndex(host) >= 0 ? RpcServer.Access.CLIENT : RpcServer.Access.NONE;
+        }
+
+        @Override
+        public EventLoop findEventLoop() {
+            return eventLoop;
         }
 
         @Override
@@ -150,9 +167,7 @@ public final class LogServer implements AutoCloseable {
         @Override
         public void closeSession() {
             connectionCount.decrementAndGet();
-            if (connectionCountsByHost.addTo(host, -1) == 1) {
-                connectionCountsByHost.removeInt(host);
-            }
+            connectionCountsByHost.computeIfPresent(host, (unused, count) -> count == 1 ? null : count - 1);
         }
     }
 }

@@ -1,5 +1,7 @@
 package org.hopproof.relay.log;
 
+import org.hopproof.log.proto.HeadProto;
+import org.hopproof.log.wire.Messages;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -71,6 +73,8 @@ final class HeadReadSimulation {
     final List<SimulatedRelay> relays = new ArrayList<>();
     final List<String> violations = new ArrayList<>();
     final Set<Integer> stoppedReplicas = new HashSet<>();
+    final Set<Integer> requestLengths = new HashSet<>();
+    final Set<Integer> replyLengths = new HashSet<>();
     final int[] batchCountsByReplica = new int[REPLICA_COUNT];
 
     SimulatedLog log;
@@ -200,7 +204,14 @@ final class HeadReadSimulation {
                 }
                 batchCountsByReplica[index]++;
                 SimulatedLog served = index == 0 && loneReplicaLog != null ? loneReplicaLog : log;
-                return CompletableFuture.completedFuture(served.answerBatch(replicaKeys, payload));
+                byte[] response = served.answerBatch(replicaKeys, payload);
+                Messages.parseMessage(HeadProto.HeadBatch.parser(), payload)
+                        .getReadsList()
+                        .forEach(read -> requestLengths.add(read.getSealedRequest().size()));
+                Messages.parseMessage(HeadProto.HeadBatchReply.parser(), response)
+                        .getSealedRepliesList()
+                        .forEach(reply -> replyLengths.add(reply.size()));
+                return CompletableFuture.completedFuture(response);
             });
         }
 
@@ -227,6 +238,7 @@ final class HeadReadSimulation {
         int directCount;
         int snapshotChunkCount;
         int forkCount;
+        long requestedHeight;
 
         /** The longest time from the start of a successful sync to the end of the next. */
         long maxAgeMillis;
@@ -314,6 +326,9 @@ final class HeadReadSimulation {
 
         @Override
         public CompletableFuture<byte[]> callRelay(HostRecord relay, RelayMethod method, byte[] payload) {
+            if (method == RelayMethod.READ_HEAD) {
+                requestedHeight = Messages.parseMessage(HeadProto.RelayedRead.parser(), payload).getBlockHeight();
+            }
             snapshotChunkCount += method == RelayMethod.READ_SNAPSHOT ? 1 : 0;
             return sendMessage(() -> relays.get(RELAYS.indexOf(relay)).handleRequest(key, method, payload));
         }

@@ -166,7 +166,7 @@ class HeadReadSimulationTest {
     }
 
     @Test
-    void revokedHostIsSentToTheReplicas() {
+    void revokedHostIsSentToTheReplicasByAReplyOfTheUsualLength() {
         HeadReadSimulation simulation = startSimulation(5);
         simulation.time.runFor(MINUTE_MILLIS);
         for (int asn = 2; asn <= 12; asn += HeadReadSimulation.HOST_COUNT) {
@@ -180,5 +180,29 @@ class HeadReadSimulationTest {
 
         assertThat(revoked.relayedCount).isZero();
         assertThat(revoked.directCount).isPositive();
+        // The run has had equal and differing digests, snapshots and a denial.
+        assertThat(simulation.requestLengths).hasSize(1);
+        assertThat(simulation.replyLengths).hasSize(1);
+    }
+
+    @Test
+    void relayCannotTellThatAHostHasSyncedDirectly() {
+        HeadReadSimulation simulation = startSimulation(6);
+        simulation.time.runFor(MINUTE_MILLIS);
+        HeadReadSimulation.Host host = simulation.hosts.get(0);
+        runUntilNextSync(simulation, host);
+        long relayedHeight = host.directory.getHeight();
+        simulation.log.commitRoots(simulation.keys, 1, simulation.random);
+        host.directory = simulation.log.getDirectory();
+        runUntilNextSync(simulation, host);
+
+        assertThat(host.requestedHeight).isEqualTo(relayedHeight);
+        assertFresh(simulation);
+    }
+
+    private static void runUntilNextSync(HeadReadSimulation simulation, HeadReadSimulation.Host host) {
+        for (int count = host.relayedCount, step = 0; host.relayedCount == count && step < 1000; step++) {
+            simulation.time.runFor(10);
+        }
     }
 }
