@@ -1,77 +1,32 @@
 package org.hopproof.daemon;
 
-import java.io.Closeable;
 import java.io.IOException;
-import java.io.UncheckedIOException;
-import org.hopproof.net.TaskGuard;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
+import java.util.concurrent.CompletableFuture;
+import org.hopproof.log.client.ForkSupervisor;
 
-/**
- * Runs a {@link NodeDaemon}, and replaces it when the log has dropped blocks that its mirror has, as in a forced recovery.
- * Answers, routes and sessions all refer to directory indexes and epochs that the log may now assign again, so the new
- * daemon inherits nothing but the files. Thread-safe.
- */
-public final class NodeSupervisor implements Closeable {
-    private static final Logger LOG = LoggerFactory.getLogger(NodeSupervisor.class);
-
-    /** Starts a daemon from its files. */
-    @FunctionalInterface
-    public interface Starter {
-        NodeDaemon startDaemon() throws IOException;
+/** Runs a {@link NodeDaemon}, and replaces it after a fork of the log. Thread-safe. */
+public final class NodeSupervisor extends ForkSupervisor<NodeDaemon> {
+    private NodeSupervisor(Starter<NodeDaemon> starter) throws IOException {
+        super(starter);
     }
 
-    private final Starter starter;
-    private volatile NodeDaemon daemon;
-    private boolean isClosed;
-
-    private NodeSupervisor(Starter starter, NodeDaemon daemon) {
-        this.starter = starter;
-        this.daemon = daemon;
-    }
-
-    public static NodeSupervisor start(Starter starter) throws IOException {
-        NodeSupervisor supervisor = new NodeSupervisor(starter, starter.startDaemon());
+    public static NodeSupervisor start(Starter<NodeDaemon> starter) throws IOException {
+        NodeSupervisor supervisor = new NodeSupervisor(starter);
         supervisor.watchMirror();
         return supervisor;
     }
 
-    /** Returns the present daemon, which is closed during a restart. */
-    public NodeDaemon getDaemon() {
-        return daemon;
-    }
-
-    private void watchMirror() {
-        daemon.getHost()
-                .getMirror()
-                .whenForked()
-                .thenRun(TaskGuard.createThread("restart", this::restartDaemon)::start);
-    }
-
-    /** A failure to start is fatal for the process, like that of any guarded thread. */
-    private synchronized void restartDaemon() {
-        if (isClosed) {
-            return;
-        }
-        LOG.error("the log has lost blocks that this node has seen, as after a forced recovery; the node restarts");
-        daemon.close();
-        try {
-            daemon = starter.startDaemon();
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
-        watchMirror();
-    }
-
-    /** See {@link NodeDaemon#drainAndClose}. */
-    public synchronized void drainAndClose() {
-        isClosed = true;
-        daemon.drainAndClose();
+    @Override
+    protected CompletableFuture<Void> whenForked(NodeDaemon daemon) {
+        return daemon.getHost().getMirror().whenForked();
     }
 
     @Override
-    public synchronized void close() {
-        isClosed = true;
-        daemon.close();
+    protected void closeDaemon(NodeDaemon daemon, boolean isDrained) {
+        if (isDrained) {
+            daemon.drainAndClose();
+        } else {
+            daemon.close();
+        }
     }
 }

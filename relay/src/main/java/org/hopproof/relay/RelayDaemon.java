@@ -82,6 +82,10 @@ public final class RelayDaemon implements AutoCloseable {
         return transport.getEventLoops();
     }
 
+    public LogMirror getMirror() {
+        return mirror;
+    }
+
     public Relay getRelay() {
         return relay;
     }

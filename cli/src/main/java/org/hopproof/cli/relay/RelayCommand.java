@@ -15,6 +15,7 @@ import org.hopproof.net.Identity;
 import org.hopproof.net.TaskGuard;
 import org.hopproof.relay.RelayConfig;
 import org.hopproof.relay.RelayDaemon;
+import org.hopproof.relay.RelaySupervisor;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -41,15 +42,16 @@ public final class RelayCommand implements Callable<Integer> {
             throw new BadInputException("give --config FILE to run a relay, or a subcommand; see 'relay --help'");
         }
         TaskGuard.enableHalt();
-        RelayDaemon daemon = RelayDaemon.start(RelayConfig.load(configFile), Environment.SYSTEM);
-        Runtime.getRuntime().addShutdownHook(new Thread(() -> stopDaemon(daemon), "shutdown"));
-        LOGGER.info("listening on {}", daemon.getRelay().getAddress());
+        RelayConfig config = RelayConfig.load(configFile);
+        RelaySupervisor supervisor = RelaySupervisor.start(() -> RelayDaemon.start(config, Environment.SYSTEM));
+        Runtime.getRuntime().addShutdownHook(new Thread(() -> stopDaemon(supervisor), "shutdown"));
+        LOGGER.info("listening on {}", supervisor.getDaemon().getRelay().getAddress());
         return new CompletableFuture<Integer>().join();
     }
 
     /** A requested stop is a success, but the JVM would exit with 128 plus the signal's number. */
-    private static void stopDaemon(RelayDaemon daemon) {
-        daemon.drainLinks();
+    private static void stopDaemon(RelaySupervisor supervisor) {
+        supervisor.drainAndClose();
         Runtime.getRuntime().halt(ExitCode.OK);
     }
 

@@ -24,6 +24,7 @@ import org.hopproof.node.Host;
 import org.hopproof.prover.ProverStatus;
 import org.hopproof.relay.RelayConfig;
 import org.hopproof.relay.RelayDaemon;
+import org.hopproof.relay.RelaySupervisor;
 import org.hopproof.relay.store.BundleStatistics;
 import org.hopproof.transport.TransportStatus.RelayStatus;
 import org.jspecify.annotations.Nullable;
@@ -45,7 +46,7 @@ public final class LabProcess {
     private final ProcessId self = ProcessId.getCurrent();
     private volatile @Nullable NodeSupervisor supervisor;
     private volatile @Nullable LogReplica replica;
-    private volatile @Nullable RelayDaemon relay;
+    private volatile @Nullable RelaySupervisor relay;
     private volatile long relayStartNanos;
     private volatile boolean hasStarted;
     private Faults faults = Faults.NONE;
@@ -93,6 +94,11 @@ public final class LabProcess {
         Runtime.getRuntime().halt(0);
     }
 
+    private @Nullable RelayDaemon findRelay() {
+        RelaySupervisor started = relay;
+        return started == null ? null : started.getDaemon();
+    }
+
     private void startDaemon() {
         try {
             Environment environment = new Environment(injector, injector);
@@ -104,7 +110,8 @@ public final class LabProcess {
                 supervisor = started;
                 started.getDaemon().whenReady().join();
             } else if (kind == ProcessKind.RELAY) {
-                RelayDaemon started = RelayDaemon.start(RelayConfig.load(directory.getConfigFile(kind)), environment);
+                RelaySupervisor started = RelaySupervisor.start(
+                        () -> RelayDaemon.start(RelayConfig.load(directory.getConfigFile(kind)), environment));
                 relayStartNanos = System.nanoTime();
                 relay = started;
             } else {
@@ -125,7 +132,7 @@ public final class LabProcess {
     /** The lab itself only kills, but a SIGTERM must have the effect that it has on the release. */
     private void drainDaemon() {
         Optional.ofNullable(supervisor).ifPresent(NodeSupervisor::drainAndClose);
-        Optional.ofNullable(relay).ifPresent(RelayDaemon::drainLinks);
+        Optional.ofNullable(relay).ifPresent(RelaySupervisor::drainAndClose);
     }
 
     private static void exitOnCompletion(CompletableFuture<?> stopped) {
@@ -158,7 +165,7 @@ public final class LabProcess {
     /** The first request to a running daemon starts the sampler, which a lab without benchmarks or faults never needs. */
     private ProcessFigures readFigures() throws IOException {
         NodeDaemon node = findDaemon();
-        RelayDaemon relayDaemon = relay;
+        RelayDaemon relayDaemon = findRelay();
         if (node != null) {
             Host host = node.getHost();
             return new ProcessFigures(
@@ -217,7 +224,7 @@ public final class LabProcess {
                     faults.generation(),
                     figures);
         }
-        RelayDaemon relayDaemon = relay;
+        RelayDaemon relayDaemon = findRelay();
         if (relayDaemon != null) {
             int connectedCount = relayDaemon.getRelay().getStatistics().connectedRelays();
             BundleStatistics bundles = relayDaemon.getRelay().getBundleStatistics();

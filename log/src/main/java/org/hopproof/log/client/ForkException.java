@@ -14,6 +14,6 @@ public final class ForkException extends IOException {
 
     public ForkException(ChainHead known, ChainHead offered) {
         super("the log was rolled back or has forked: this process has read up to " + known + ", but the log has "
-                + offered + "; if the federation operator confirms a forced recovery, restart this process");
+                + offered + "; a node or relay restarts by itself if the other replicas agree");
     }
 }

@@ -1,7 +1,7 @@
 package org.hopproof.log.replica;
 
-import io.netty.channel.EventLoop;
 import io.microraft.RaftNode;
+import io.netty.channel.EventLoop;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.io.UncheckedIOException;

@@ -1,6 +1,5 @@
 package org.hopproof.log.replica;
 
-import org.hopproof.net.Fingerprint;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.util.concurrent.DefaultThreadFactory;
@@ -22,6 +21,7 @@ import org.hopproof.log.head.ReadKeys;
 import org.hopproof.log.proto.HeadProto;
 import org.hopproof.log.storage.HistoryFile;
 import org.hopproof.log.wire.Messages;
+import org.hopproof.net.Fingerprint;
 import org.hopproof.net.HostRecord;
 import org.hopproof.net.Identity;
 import org.hopproof.net.rpc.RpcException;

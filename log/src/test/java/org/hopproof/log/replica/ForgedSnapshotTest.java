@@ -70,12 +70,8 @@ class ForgedSnapshotTest {
         directory = group.getOperator().sync().join();
         snapshot = Binary.encode(directory::writeTo);
         Identity identity = Identity.generate();
-        var listener = RpcServer.listen(
-                transport,
-                new Address("127.0.0.1", 0),
-                identity,
-                Method.class,
-                key -> new Forger());
+        var listener =
+                RpcServer.listen(transport, new Address("127.0.0.1", 0), identity, Method.class, key -> new Forger());
         int port = ((InetSocketAddress) listener.localAddress()).getPort();
         forger = new HostRecord(new Address("127.0.0.1", port), identity.getFingerprint());
     }

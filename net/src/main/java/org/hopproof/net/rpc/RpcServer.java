@@ -156,9 +156,7 @@ public final class RpcServer<M extends Enum<M>> extends FrameHandler {
     public void userEventTriggered(ChannelHandlerContext context, Object event) {
         if (event instanceof IdleStateEvent && pendingCount == 0) {
             channel.close();
-        } else if (event instanceof SslHandshakeCompletionEvent handshake
-                && handshake.isSuccess()
-                && session == null) {
+        } else if (event instanceof SslHandshakeCompletionEvent handshake && handshake.isSuccess() && session == null) {
             EventLoop targetLoop = getSession().findEventLoop();
             if (targetLoop == null) {
                 return;
@@ -168,16 +166,14 @@ public final class RpcServer<M extends Enum<M>> extends FrameHandler {
             }
             isPaused = true;
             channel.deregister()
-                    .addListener(deregistered -> targetLoop
-                            .register(channel)
-                            .addListener(registered -> {
-                                isPaused = !registered.isSuccess();
-                                if (registered.isSuccess()) {
-                                    channel.pipeline()
-                                            .context(ChunkedWriteHandler.class)
-                                            .fireChannelRead(Unpooled.EMPTY_BUFFER);
-                                }
-                            }));
+                    .addListener(deregistered -> targetLoop.register(channel).addListener(registered -> {
+                        isPaused = !registered.isSuccess();
+                        if (registered.isSuccess()) {
+                            channel.pipeline()
+                                    .context(ChunkedWriteHandler.class)
+                                    .fireChannelRead(Unpooled.EMPTY_BUFFER);
+                        }
+                    }));
         }
     }
 

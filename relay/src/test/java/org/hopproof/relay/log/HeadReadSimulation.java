@@ -1,7 +1,5 @@
 package org.hopproof.relay.log;
 
-import org.hopproof.log.proto.HeadProto;
-import org.hopproof.log.wire.Messages;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -28,11 +26,13 @@ import org.hopproof.log.head.ReadKeys;
 import org.hopproof.log.head.RelayMethod;
 import org.hopproof.log.head.RelayedReader;
 import org.hopproof.log.head.SyncResult;
+import org.hopproof.log.proto.HeadProto;
 import org.hopproof.log.register.CiphertextHash;
 import org.hopproof.log.register.LogRequest;
 import org.hopproof.log.register.LogState;
 import org.hopproof.log.register.Transaction;
 import org.hopproof.log.register.Writers;
+import org.hopproof.log.wire.Messages;
 import org.hopproof.log.wire.Method;
 import org.hopproof.log.wire.SessionGrant;
 import org.hopproof.log.wire.SyncRequest;
@@ -207,7 +207,8 @@ final class HeadReadSimulation {
                 byte[] response = served.answerBatch(replicaKeys, payload);
                 Messages.parseMessage(HeadProto.HeadBatch.parser(), payload)
                         .getReadsList()
-                        .forEach(read -> requestLengths.add(read.getSealedRequest().size()));
+                        .forEach(read ->
+                                requestLengths.add(read.getSealedRequest().size()));
                 Messages.parseMessage(HeadProto.HeadBatchReply.parser(), response)
                         .getSealedRepliesList()
                         .forEach(reply -> replyLengths.add(reply.size()));
@@ -327,7 +328,8 @@ final class HeadReadSimulation {
         @Override
         public CompletableFuture<byte[]> callRelay(HostRecord relay, RelayMethod method, byte[] payload) {
             if (method == RelayMethod.READ_HEAD) {
-                requestedHeight = Messages.parseMessage(HeadProto.RelayedRead.parser(), payload).getBlockHeight();
+                requestedHeight = Messages.parseMessage(HeadProto.RelayedRead.parser(), payload)
+                        .getBlockHeight();
             }
             snapshotChunkCount += method == RelayMethod.READ_SNAPSHOT ? 1 : 0;
             return sendMessage(() -> relays.get(RELAYS.indexOf(relay)).handleRequest(key, method, payload));

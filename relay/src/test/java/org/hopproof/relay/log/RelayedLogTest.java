@@ -16,6 +16,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
+import org.hopproof.log.client.ForkException;
 import org.hopproof.log.client.RemoteLogClient;
 import org.hopproof.log.directory.Command;
 import org.hopproof.log.directory.Commands;
@@ -29,6 +30,7 @@ import org.hopproof.log.register.RegisterQuery;
 import org.hopproof.log.register.RegisterRead;
 import org.hopproof.log.register.Transaction;
 import org.hopproof.log.register.Writers;
+import org.hopproof.log.replica.ForcedRecovery;
 import org.hopproof.log.replica.LogReplica;
 import org.hopproof.log.replica.ReplicaConfig;
 import org.hopproof.log.wire.Method;
@@ -36,6 +38,7 @@ import org.hopproof.log.wire.SessionGrant;
 import org.hopproof.net.Binary;
 import org.hopproof.net.Clock;
 import org.hopproof.net.Environment;
+import org.hopproof.net.FileTrees;
 import org.hopproof.net.HostRecord;
 import org.hopproof.net.Identity;
 import org.hopproof.net.Polling;
@@ -44,6 +47,7 @@ import org.hopproof.net.Transport;
 import org.hopproof.net.rpc.RpcClient;
 import org.hopproof.relay.RelayConfig;
 import org.hopproof.relay.RelayDaemon;
+import org.hopproof.relay.RelaySupervisor;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -69,7 +73,7 @@ class RelayedLogTest {
     private LogReplica replica;
     private RemoteLogClient operator;
     private HostRecord relayRecord;
-    private RelayDaemon relay;
+    private RelaySupervisor relay;
 
     private <T extends AutoCloseable> T registerResource(T resource) {
         resources.push(resource);
@@ -107,9 +111,13 @@ class RelayedLogTest {
         config.listen = relayRecord.address();
         config.warmUpSeconds = 0;
         config.save(root.resolve("relay.toml"));
-        relay = registerResource(RelayDaemon.start(RelayConfig.load(root.resolve("relay.toml")), Environment.SYSTEM));
+        relay = registerResource(RelaySupervisor.start(
+                () -> RelayDaemon.start(RelayConfig.load(root.resolve("relay.toml")), Environment.SYSTEM)));
         Polling.waitUntil(
-                "the relay has synced", Duration.ofSeconds(60), relay.getRelay()::isListed, Boolean::booleanValue);
+                "the relay has synced",
+                Duration.ofSeconds(60),
+                relay.getDaemon().getRelay()::isListed,
+                Boolean::booleanValue);
     }
 
     private void startReplica() throws IOException {
@@ -227,6 +235,30 @@ class RelayedLogTest {
                         present -> assertThat(present.ciphertext()).containsExactly(2));
         cutPathToLog();
         assertThat(host.poll(known, queries)).failsWithin(Duration.ofSeconds(90));
+    }
+
+    @Test
+    void afterARollbackTheHostLearnsOfTheForkThroughItsRelayWhichRestarts() throws IOException {
+        replica.close();
+        FileTrees.copySecret(replicaConfig.dataDirectory(), root.resolve("backup"));
+        startReplica();
+        listAsns(10, 1);
+        RemoteLogClient host = connectHost();
+        Directory lost = host.poll(Directory.createEmpty(federation)).join();
+        RelayDaemon first = relay.getDaemon();
+        Polling.waitUntil(() -> first.getMirror().getView().directory().getHeight() == lost.getHeight());
+        cutPathToLog();
+
+        replica.close();
+        FileTrees.delete(replicaConfig.dataDirectory());
+        FileTrees.copySecret(root.resolve("backup"), replicaConfig.dataDirectory());
+        ForcedRecovery.forceRecovery(replicaConfig, federationKey);
+        startReplica();
+
+        Polling.waitUntil(() -> !relay.getDaemon().equals(first));
+        Polling.waitUntil(() -> host.poll(lost)
+                .handle((directory, failure) -> failure != null && ForkException.isCauseOf(failure))
+                .join());
     }
 
     @Test

@@ -2,6 +2,7 @@ package org.hopproof.relay.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -48,7 +49,8 @@ class SnapshotServerTest implements LogProxy.Ports {
                                 .size();
                         long nowMillis = time.getWallMillis();
                         bytesByHost[hostIndex] += length;
-                        uplinkFreeMillis = Math.max(uplinkFreeMillis, nowMillis) + 1.0 * length / UPLINK_BYTES_PER_MILLI;
+                        uplinkFreeMillis =
+                                Math.max(uplinkFreeMillis, (double) nowMillis) + 1.0 * length / UPLINK_BYTES_PER_MILLI;
                         maxQueueMillis = Math.max(maxQueueMillis, uplinkFreeMillis - nowMillis);
                         maxWaitMillis = Math.max(maxWaitMillis, (long) uplinkFreeMillis - requestMillis);
                         time.scheduleTask(
@@ -69,7 +71,10 @@ class SnapshotServerTest implements LogProxy.Ports {
     @Test
     void snapshotsFillAnIdleUplinkFairlyAndGiveWayToLookups() {
         startDownloads();
-        assertThat(measureUplinkShare(8000)).isGreaterThan(0.9);
+        // The first hosts get long chunks, since no others wait yet.
+        time.runFor(1000);
+        Arrays.fill(bytesByHost, 0);
+        assertThat(measureUplinkShare(10_000)).isGreaterThan(0.9);
         assertThat(LongStream.of(bytesByHost).max().orElseThrow())
                 .isLessThan(2 * LongStream.of(bytesByHost).min().orElseThrow());
 
