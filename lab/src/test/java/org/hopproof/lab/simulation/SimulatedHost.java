@@ -68,8 +68,9 @@ final class SimulatedHost extends SimulatedMachine {
         provers = ProverGroup.start(HostFiles.of(dataDirectory), identity, BudgetSettings.DEFAULT, log, simulator);
         mirror = provers.getMirror();
         resources.push(provers);
-        provers.startPublishing(new UnawaitedPublisher(endpoint.getBundlePublisher()));
+        // The tree builders would offer the bundles in an order that no seed determines.
         provers.whenReady().join();
+        provers.startPublishing(new UnawaitedPublisher(endpoint.getBundlePublisher()));
         endpoint.setHandler((question, writer) -> {
             questionCount++;
             if (!withholdsAnswers) {
