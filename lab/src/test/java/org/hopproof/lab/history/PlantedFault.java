@@ -30,7 +30,7 @@ enum PlantedFault {
             return group.submitChange(asn, change).completeOnTimeout(early, 0, java.util.concurrent.TimeUnit.SECONDS)
             """),
     SKIPPED_USABILITY_CHECK("log", "log/client/LogView", "getAgeMillis(clock) < USABLE_MILLIS", "isSynced()"),
-    MIXED_EPOCHS("verifier", "verifier/cache/LinkEnd", "directory.hasEpoch(getIndex(word), getEpoch(word))", "true"),
+    MIXED_EPOCHS("verifier", "verifier/cache/LinkEnd", "currentEpochs[index] == epoch", "true"),
     BUDGET_RESET_ON_RESTART("prover", "prover/ProverGroup", "ready.complete(null);", """
             if (ready.complete(null)) {
                 provers.forEach(prover -> prover.submitChange(org.hopproof.prover.state.Ledgers.resetBudget()));

@@ -5,8 +5,6 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Deque;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
 import org.hopproof.core.policy.Policy;
 import org.hopproof.lab.cluster.LinkToken;
 import org.hopproof.lab.cluster.ProcessKind;
@@ -21,7 +19,6 @@ import org.hopproof.prover.budget.BudgetSettings;
 import org.hopproof.prover.state.PolicyChanges;
 import org.hopproof.prover.store.Provisioning;
 import org.hopproof.relay.link.QueueBudget;
-import org.hopproof.transport.BundlePublisher;
 import org.hopproof.transport.Endpoint;
 import org.hopproof.transport.HostTransport;
 import org.hopproof.verifier.Verifier;
@@ -40,6 +37,7 @@ final class SimulatedHost extends SimulatedMachine {
 
     private final int[] relayIndexes;
     private LogMirror mirror;
+    private DeferredPublisher publisher;
     private ProverGroup provers;
     private VerifierGroup verifiers;
 
@@ -68,9 +66,9 @@ final class SimulatedHost extends SimulatedMachine {
         provers = ProverGroup.start(HostFiles.of(dataDirectory), identity, BudgetSettings.DEFAULT, log, simulator);
         mirror = provers.getMirror();
         resources.push(provers);
-        // The tree builders would offer the bundles in an order that no seed determines.
         provers.whenReady().join();
-        provers.startPublishing(new UnawaitedPublisher(endpoint.getBundlePublisher()));
+        publisher = new DeferredPublisher(endpoint.getBundlePublisher());
+        provers.startPublishing(publisher);
         endpoint.setHandler((question, writer) -> {
             questionCount++;
             if (!withholdsAnswers) {
@@ -89,6 +87,7 @@ final class SimulatedHost extends SimulatedMachine {
     @Override
     void syncLog() {
         mirror.syncNow().join();
+        publisher.runActions();
         super.syncLog();
     }
 
@@ -111,34 +110,5 @@ final class SimulatedHost extends SimulatedMachine {
     /** Returns a verifier with an empty cache, which ends with the present process. */
     Verifier createVerifier(int asn) {
         return verifiers.createVerifier(asn, provers.findProver(asn)::findCommitted);
-    }
-
-    /** Lets a commit go ahead of its bundle, which cannot be sent while virtual time stands still. */
-    private record UnawaitedPublisher(BundlePublisher publisher) implements BundlePublisher {
-        @Override
-        public Offer offerBundle(int asn, byte[] root, Supplier<byte[]> builder) {
-            Offer offer = publisher.offerBundle(asn, root, builder);
-            return new Offer() {
-                @Override
-                public CompletableFuture<Void> whenSent() {
-                    return CompletableFuture.completedFuture(null);
-                }
-
-                @Override
-                public int getStoredRelayCount() {
-                    return offer.getStoredRelayCount();
-                }
-
-                @Override
-                public void withdraw() {
-                    offer.withdraw();
-                }
-            };
-        }
-
-        @Override
-        public int getRelayCount() {
-            return publisher.getRelayCount();
-        }
     }
 }

@@ -198,6 +198,11 @@ public final class FaultBench implements FaultPlayer.HostActions {
         operators.startChange(findLargestNetwork(host));
     }
 
+    @Override
+    public void makeChange(HostSpec host) throws IOException, InterruptedException {
+        operators.togglePolicy(findLargestNetwork(host));
+    }
+
     private Policy findLargestNetwork(HostSpec host) {
         return population.changing().stream()
                 .filter(policy -> lab.getHostName(policy.asn()).equals(host.name()))

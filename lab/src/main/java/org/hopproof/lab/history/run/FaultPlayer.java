@@ -39,6 +39,9 @@ final class FaultPlayer {
         /** Starts a policy change on {@code host}, so that a commit is in progress during its fault. */
         void startChange(HostSpec host);
 
+        /** Returns once a policy change on {@code host} is acknowledged. */
+        void makeChange(HostSpec host) throws IOException, InterruptedException;
+
         void serveLies(HostSpec host, int durationMillis, SplittableRandom random)
                 throws IOException, InterruptedException;
 
@@ -268,7 +271,12 @@ final class FaultPlayer {
     /** The other hosts still answer this one, for superseded epochs too, so only its own usability rule stops it. */
     private void partitionFromLog(String host, int durationMillis) throws IOException, InterruptedException {
         lab.isolateFromLog(host);
-        lab.getHosts().forEach(actions::startChange);
+        actions.startChange(getHost(host));
+        for (HostSpec other : lab.getHosts()) {
+            if (!other.name().equals(host)) {
+                actions.makeChange(other);
+            }
+        }
         Thread.sleep(durationMillis);
         lab.heal(host);
     }

@@ -76,7 +76,8 @@ final class Operators implements AutoCloseable {
         tasks.startTask(() -> togglePolicy(initial));
     }
 
-    private void togglePolicy(Policy initial) throws IOException, InterruptedException {
+    /** Like {@link #startChange}, but returns once the change is acknowledged. */
+    void togglePolicy(Policy initial) throws IOException, InterruptedException {
         AtomicReference<Policy> intended = getIntended(initial.asn());
         synchronized (intended) {
             intended.set(getOtherPolicy(initial, Objects.requireNonNull(intended.get())));
