@@ -102,6 +102,14 @@ groups:
           summary: "A router of {{ $labels.instance }} keeps leaks, because too many prefixes have no other route"
           description: Run "hopproof enforcement routes". Then exempt the routes that are legitimate, or raise the limit.
 
+      - alert: HopproofLeakNotFiltered
+        expr: hopproof_unfiltered_leaks > 0
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "A router of {{ $labels.instance }} still accepts leaks that its import filter should deny"
+          description: Run "hopproof enforcement routes". Check the router's RTR session, or the watcher that loads its filter.
+
       - alert: HopproofMalformedRoutes
         expr: hopproof_malformed_routes > 0
         labels: {severity: warning}

@@ -207,6 +207,20 @@ tests:
               summary: "A router of a keeps leaks, because too many prefixes have no other route"
               description: Run "hopproof enforcement routes". Then exempt the routes that are legitimate, or raise the limit.
 
+  - name: HopproofLeakNotFiltered
+    interval: 1m
+    input_series:
+      - {series: 'hopproof_unfiltered_leaks{instance="a"}', values: 1x5}
+      - {series: 'hopproof_unfiltered_leaks{instance="b"}', values: 0 0 0 1 0 0}
+    alert_rule_test:
+      - eval_time: 3m
+        alertname: HopproofLeakNotFiltered
+        exp_alerts:
+          - exp_labels: {instance: a, severity: critical}
+            exp_annotations:
+              summary: "A router of a still accepts leaks that its import filter should deny"
+              description: Run "hopproof enforcement routes". Check the router's RTR session, or the watcher that loads its filter.
+
   - name: HopproofMalformedRoutes
     interval: 1m
     input_series:

@@ -147,7 +147,10 @@ public final class RouterServer implements AutoCloseable {
     }
 
     public List<FilteringRouter> listFilteringRouters(int asn) {
-        return List.of();
+        return RouterListener.listFilteringRouters(listeners.stream()
+                .filter(listener -> listener.getSettings().asn() == Asn.toLong(asn))
+                .flatMap(listener -> listener instanceof RouterListener routers ? Stream.of(routers) : Stream.empty())
+                .toList());
     }
 
     private RouterListener addListener(RouterListener listener) {

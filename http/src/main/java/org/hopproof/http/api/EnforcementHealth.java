@@ -23,6 +23,10 @@ record EnforcementHealth(List<RouterEnforcement> routers) {
                         + " without a route, which is over the limit for a neighbor, so the incident that exceeds it keeps its routes;"
                         + " run 'hopproof enforcement routes'");
             }
+            if (router.unfilteredCount() > 0) {
+                warnings.add(name + " still accepts " + router.unfilteredCount() + " leaks; check that it loads the"
+                        + " import filter and checks its routes again, and run 'hopproof enforcement routes'");
+            }
             if (router.malformedCount() > 0) {
                 warnings.add(router.malformedCount() + " routes of " + name + " have a malformed path, such as one"
                         + " with an AS_SET; run 'hopproof enforcement routes'");
@@ -60,6 +64,10 @@ record EnforcementHealth(List<RouterEnforcement> routers) {
                 "malformed_routes",
                 "Routes of BGP routers with a malformed path and no exemption.",
                 sumCounts(RouterEnforcement::malformedCount));
+        series.addGauge(
+                "unfiltered_leaks",
+                "Leaks that a router's import filter should deny, and does not.",
+                sumCounts(RouterEnforcement::unfilteredCount));
         series.addGauge(
                 "exempt_routes", "Routes that an exemption keeps in use.", sumCounts(RouterEnforcement::exemptCount));
         series.addGauge(

@@ -140,7 +140,7 @@ class DifferentialTest {
                 false,
                 List.of("", "", "")),
 
-        /** The routers deny leaks on import. FRR 8 cannot, because it no longer reports a denied route. */
+        /** The routers deny leaks on import. */
         IMPORT_FILTERS(
                 Topology.FULL_MESH,
                 "--hosts 1" + RouterLab.FILTERING_OPTIONS,
@@ -185,7 +185,6 @@ class DifferentialTest {
         boolean appliesTo(RouterKind kind) {
             return switch (this) {
                 case UNRESOLVABLE_NEXT_HOP -> kind.isBird();
-                case IMPORT_FILTERS -> kind != RouterKind.FRR;
                 case AS_SET_AGGREGATE,
                         AGGREGATE_WITH_OWN_MAP,
                         QUEUED_WITHDRAWALS,

@@ -5,6 +5,7 @@ import static org.hopproof.cli.routers.Neighbor.CUSTOMER;
 import static org.hopproof.cli.routers.Neighbor.PEER;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import java.util.stream.Collectors;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -35,7 +36,13 @@ class ImportFilterTest {
         CURRENT_BIRD_ROUTE_SERVER,
         AROUTESERVER_HOOKS,
         OPENBGPD_ROUTE_SERVER,
-        OPENBGPD_EDGE
+        OPENBGPD_EDGE,
+        CURRENT_BIRD_EDGE,
+        CURRENT_FRR_EDGE;
+
+        boolean isEdge() {
+            return name().endsWith("_EDGE");
+        }
     }
 
     private final SeededRoutes routes = new SeededRoutes();
@@ -44,6 +51,7 @@ class ImportFilterTest {
     private RouterLab lab;
     private Namespace machine;
     private Neighbors neighbors;
+    private String watcherPid = "";
 
     @AfterEach
     void closeResources() throws Exception {
@@ -63,7 +71,7 @@ class ImportFilterTest {
         lab = new RouterLab(directory, "--hosts 1" + RouterLab.FILTERING_OPTIONS);
         resources.push(lab);
         machine = lab.namespace;
-        if (isOpenBgpd) {
+        if (isOpenBgpd || router == Router.CURRENT_FRR_EDGE) {
             machine = new Namespace(Files.createDirectory(directory.resolve("router")));
             resources.push(machine);
         }
@@ -74,6 +82,8 @@ class ImportFilterTest {
         neighbors.start();
         if (isOpenBgpd) {
             startOpenBgpd(router == Router.OPENBGPD_EDGE ? "openbgpd.conf" : "openbgpd-route-server.conf");
+        } else if (router == Router.CURRENT_FRR_EDGE) {
+            startFrr();
         } else {
             startBird(kind);
         }
@@ -86,13 +96,23 @@ class ImportFilterTest {
                 "bird.conf",
                 router == Router.AROUTESERVER_HOOKS
                         ? RouterLab.readResource("hook-caller.conf")
-                        : RouterLab.readShippedFile("filtering/bird-route-server.conf"));
+                        : RouterLab.readShippedFile(router.isEdge() ? "filtering/bird.conf" : "filtering/bird-route-server.conf"));
+        machine.writeFile("hopproof-tokens.conf", Files.readString(lab.getTokenFile("bird")));
         BirdRouter.startFiltering(
                 lab,
                 machine,
                 kind,
                 "127.0.0.1",
                 () -> machine.startProgram("bird", kind.formatCommand("bird -f -s router.ctl -c bird.conf")));
+    }
+
+    private void startFrr() throws IOException {
+        String address = lab.connectRouter(machine, 0);
+        RouterKind kind = RouterKind.CURRENT_FRR;
+        FrrRouter.startDaemons(
+                machine, kind, Files.readString(lab.getTokenFile("frr")) + RouterLab.readShippedFile("filtering/frr.conf"));
+        watcherPid = lab.startFilterWatcher(
+                machine, address, "frr", "cat >filter.frr; " + kind.formatCommand("vtysh -f filter.frr"));
     }
 
     /** The included files are in the test's directory instead of /etc/bgpd. */
@@ -118,14 +138,14 @@ class ImportFilterTest {
                         .filter(route -> !route.path().contains("" + receiver.asn))
                         .forEach(route -> paths.computeIfAbsent(
                                         route.prefix() + " to " + receiver.getLinkName(0), key -> new TreeSet<>())
-                                .add((router == Router.OPENBGPD_EDGE ? "64510 " : "") + route.path()));
+                                .add((router.isEdge() ? "64510 " : "") + route.path()));
             }
         }
         return paths;
     }
 
     private List<Announcement> selectRoutes(List<Announcement> usableRoutes, Neighbor receiver) {
-        if (router == Router.OPENBGPD_EDGE) {
+        if (router.isEdge()) {
             return usableRoutes.stream()
                     .max(Comparator.comparingInt(route -> route.neighbor().localPreference))
                     .filter(route -> receiver == CUSTOMER || route.neighbor() == CUSTOMER)
@@ -167,14 +187,36 @@ class ImportFilterTest {
             }
             waitForExpectedPaths();
         }
+        checkLimit();
         lab.runHopproof(routes.addExemptLeak("10.1.0.0/24"));
         lab.runHopproof(routes.addExemptLeak("2001:db8:f::/48"));
         waitForExpectedPaths();
-        if (router == Router.OPENBGPD_EDGE) {
+        lab.waitForActions(Map.of("rejected", routes.countDeniedLeaks(), "exempt", 2L));
+        if (router.isEdge()) {
             assertThat(neighbors.readReceivedRoutes().values())
                     .allMatch(attributes ->
                             BorderNetwork.TOKEN.matcher(attributes).results().count() == 4)
                     .noneMatch(attributes -> attributes.matches(".*\\(64510, (79|92)\\d\\d,.*"));
+        }
+        if (router == Router.CURRENT_FRR_EDGE) {
+            machine.stopProgram(watcherPid, "TERM");
+            lab.waitForActions(Map.of("still_in_use", routes.countDeniedLeaks(), "exempt", 2L));
+            assertThat(lab.runHopproof("status --as 64510")).contains("still accepts " + routes.countDeniedLeaks() + " leaks");
+        }
+    }
+
+    /** Past the limit, an edge router keeps exactly the leaks of the prefixes that have no other route. */
+    private void checkLimit() throws IOException {
+        lab.runHopproof("enforcement limit 0 --as 64510");
+        if (router.isEdge()) {
+            long unroutedCount = routes.countUnroutedLeaks();
+            lab.waitForActions(Map.of("over_limit", unroutedCount, "rejected", routes.countDeniedLeaks() - unroutedCount));
+            Set<String> prefixes = routes.getAnnouncements().stream().map(Announcement::prefix).collect(Collectors.toSet());
+            Polling.waitUntil("every prefix at a neighbor", Namespace.TIMEOUT, () -> neighbors.readReceivedPaths().keySet().stream()
+                    .map(key -> key.split(" ", 2)[0])
+                    .collect(Collectors.toSet())
+                    .equals(prefixes));
+            lab.runHopproof("enforcement limit --as 64510");
         }
     }
 }

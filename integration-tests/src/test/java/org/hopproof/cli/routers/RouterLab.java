@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import java.util.HashMap;
+import org.hopproof.lab.cluster.Polling;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.io.InputStream;
@@ -90,6 +92,20 @@ final class RouterLab implements AutoCloseable {
                 .readerFor(JsonNode.class)
                 .<JsonNode>readValues(runHopproof(arguments + " --as 64510 --json"))
                 .readAll();
+    }
+
+    /** Waits until the routers' listed routes have these actions, each so many times. */
+    void waitForActions(Map<String, Long> expectedCounts) throws IOException {
+        Map<String, Long> counts = new HashMap<>();
+        try {
+            Polling.waitUntil("the actions " + expectedCounts, Namespace.TIMEOUT, () -> {
+                counts.clear();
+                readJsonLines("enforcement routes").forEach(route -> counts.merge(route.path("action").asText(), 1L, Long::sum));
+                return counts.equals(expectedCounts);
+            });
+        } catch (IOException e) {
+            throw new AssertionError("the node lists " + counts + readDiagnostics(List.of()), e);
+        }
     }
 
     /** Returns the status of the node of AS64510, its rejected routes for {@code prefixes}, and the end of each host's log. */

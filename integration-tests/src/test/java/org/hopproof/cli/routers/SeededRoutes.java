@@ -68,6 +68,12 @@ final class SeededRoutes {
         return announcements.values().stream().filter(route -> !isUsable(route)).count();
     }
 
+    /** Returns the leaks whose prefixes have no other kind of route. */
+    long countUnroutedLeaks() {
+        Set<String> routedPrefixes = listUsableRoutes().stream().map(usable -> usable.get(0).prefix()).collect(Collectors.toSet());
+        return announcements.values().stream().filter(route -> !routedPrefixes.contains(route.prefix())).count();
+    }
+
     private boolean isUsable(Announcement route) {
         return route.path().endsWith(VALID_PATH_END) || exemptLeaks.contains(route);
     }

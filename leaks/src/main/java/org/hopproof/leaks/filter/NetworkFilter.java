@@ -55,8 +55,8 @@ public final class NetworkFilter implements FilterSource {
             new Published(new Denials(RouteFilter.EMPTY, List.of()), EnforcementRules.DEFAULT);
     private volatile List<RouterInspection> inspections = List.of();
 
-    /** When a listener was last present. Routers are checked only while something loads the filter. */
-    private volatile long listenedNanos;
+    /** Whether an RTR listener or a watcher has followed the filter. Until then, a router may only be monitored. */
+    private volatile boolean isFollowed;
 
     private List<LeakGroup> groups = List.of();
     private @Nullable CompletableFuture<LeakCopy> pendingCopy;
@@ -74,7 +74,6 @@ public final class NetworkFilter implements FilterSource {
         table = new FactTable(host.getClock());
         copyNanos = host.getClock().getMonotonicNanos();
         inspectionNanos = copyNanos;
-        listenedNanos = copyNanos;
     }
 
     /** Completes once the published filter follows {@code rules}. */
@@ -135,7 +134,7 @@ public final class NetworkFilter implements FilterSource {
         CompletableFuture<List<RouterInspection>> request = pendingInspections;
         if (request == null && nowNanos - inspectionNanos >= 0) {
             inspectionNanos = nowNanos;
-            pendingInspections = inspectRouters(nowNanos);
+            pendingInspections = inspectRouters();
         }
         if (request == null || !request.isDone()) {
             return false;
@@ -150,14 +149,10 @@ public final class NetworkFilter implements FilterSource {
         return hasChanged;
     }
 
-    private CompletableFuture<List<RouterInspection>> inspectRouters(long nowNanos) {
-        if (!listeners.isEmpty()) {
-            listenedNanos = nowNanos;
-        }
-        boolean isInUse = nowNanos - listenedNanos < FactTable.GRACE_NANOS;
+    private CompletableFuture<List<RouterInspection>> inspectRouters() {
         Set<LeakGroup.Source> releasedSources = releasedPrefixes.keySet();
         List<CompletableFuture<RouterInspection>> requests = new ArrayList<>();
-        for (FilteringRouter router : isInUse ? routers.get() : List.<FilteringRouter>of()) {
+        for (FilteringRouter router : isFollowed ? routers.get() : List.<FilteringRouter>of()) {
             String session = router.getSessionName();
             List<LeakGroup> routerGroups = groups.stream()
                     .filter(group -> group.session().equals(session))
@@ -165,8 +160,7 @@ public final class NetworkFilter implements FilterSource {
             Published current = published;
             requests.add(RouterInspection.readFlags(router, routerGroups)
                     .thenApplyAsync(flags -> new RouterInspection(
-                            router.getAddress(),
-                            routerGroups,
+                            router.getAddress(), router.countMissingTokens(), routerGroups,
                             flags,
                             current.denials.filter,
                             current.rules,
@@ -202,7 +196,7 @@ public final class NetworkFilter implements FilterSource {
 
     @Override
     public void addListener(Runnable listener) {
-        listenedNanos = host.getClock().getMonotonicNanos();
+        isFollowed = true;
         listeners.add(listener);
     }
 

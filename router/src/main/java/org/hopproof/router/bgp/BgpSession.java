@@ -1,5 +1,6 @@
 package org.hopproof.router.bgp;
 
+import org.hopproof.router.session.LeakInspector;
 import io.netty.buffer.Unpooled;
 import io.netty.handler.timeout.IdleState;
 import io.netty.util.NetUtil;
@@ -259,6 +260,21 @@ final class BgpSession extends RouterConnection {
             setIdleTimeouts(HOLD_SECONDS, holdSeconds / 3);
             sendKeepalive();
         }
+    }
+
+    @Override
+    protected LeakInspector createInspector() {
+        return router.createInspector(asn);
+    }
+
+    @Override
+    protected boolean takesRejections() {
+        return receivesVerdicts();
+    }
+
+    @Override
+    protected int countMissingTokens() {
+        return router.getStatus().missingTokenCount();
     }
 
     private boolean sendsCandidates() {

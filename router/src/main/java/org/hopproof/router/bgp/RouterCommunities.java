@@ -35,6 +35,9 @@ public final class RouterCommunities {
     /** Replaces {@link #AGGREGATE_PROPERTY} on iBGP export. An aggregate without the route map can inherit it. */
     static final int EXPORTED_AGGREGATE_PROPERTY = 11;
 
+    /** The import filter has denied the route, which stays only so that the node sees it. */
+    private static final int DENIED_PROPERTY = 13;
+
     /**
      * The properties above this one, up to twice its value, name the next hop alias of an iBGP session. Unlike {@link
      * #ALIAS_FUNCTION} they are set by no configuration that passes them on to another router.
@@ -143,6 +146,11 @@ public final class RouterCommunities {
             }
         }
         return matchCount == 1 ? alias : NO_VALUE;
+    }
+
+    /** Returns whether {@code route}, as it is after the import policy, has the tag of a denied leak. */
+    public static boolean isDenied(Update route, int asn) {
+        return hasProperty(route, asn, DENIED_PROPERTY);
     }
 
     static boolean hasProperty(Update route, int asn, int property) {

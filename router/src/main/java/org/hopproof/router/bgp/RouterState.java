@@ -1,5 +1,7 @@
 package org.hopproof.router.bgp;
 
+import org.hopproof.router.session.LeakInspector;
+import org.hopproof.router.facts.FilteringRouter;
 import io.netty.channel.EventLoop;
 import io.netty.util.NetUtil;
 import java.net.InetAddress;
@@ -30,6 +32,10 @@ final class RouterState implements EnforcedRouter {
     private EnforcementRules rules;
     private Mode mode;
     private volatile RouterEnforcement status;
+
+    /** Whether the router only sends routes. The report of the import filter then stands for it. */
+    private volatile boolean isFiltering;
+
     private @Nullable BgpSession candidateSession;
     private @Nullable CandidateRoutes routes;
     private @Nullable BgpSession verdictSession;
@@ -62,7 +68,7 @@ final class RouterState implements EnforcedRouter {
 
     @Override
     public List<RouterEnforcement> listStatuses() {
-        return List.of(status);
+        return isFiltering ? List.of() : List.of(status);
     }
 
     RouterEnforcement getStatus() {
@@ -72,7 +78,7 @@ final class RouterState implements EnforcedRouter {
     @Override
     public CompletableFuture<List<RejectedRoute>> listRejectedRoutes(int firstIndex, int limit) {
         return CompletableFuture.supplyAsync(
-                () -> routes == null
+                () -> routes == null || isFiltering
                         ? List.of()
                         : new RejectedRouteListing(routes, address).listRoutes(firstIndex, limit),
                 eventLoop);
@@ -84,7 +90,7 @@ final class RouterState implements EnforcedRouter {
             return CompletableFuture.completedFuture(Map.of());
         }
         return CompletableFuture.supplyAsync(
-                () -> routes == null ? Map.of() : new RejectedRouteListing(routes, address).findRoutes(leaks),
+                () -> routes == null || isFiltering ? Map.of() : new RejectedRouteListing(routes, address).findRoutes(leaks),
                 eventLoop);
     }
 
@@ -162,7 +168,12 @@ final class RouterState implements EnforcedRouter {
         publishStatus();
     }
 
+    LeakInspector createInspector(int asn) {
+        return routes == null ? leak -> FilteringRouter.HAS_OTHER_ROUTE : new CandidateInspector(routes, asn);
+    }
+
     private void publishStatus() {
+        isFiltering = routes != null && sender == null;
         status = routes == null ? RouterEnforcement.createEmpty(address, mode) : routes.createStatus(address, mode);
     }
 

@@ -140,6 +140,7 @@ final class UpdateHandler {
         boolean lacksImportToken = !hasImportToken
                 && isExternal
                 && route.role != Role.ROUTE_SERVER
+                && route.role != Role.ROUTE_SERVER_CLIENT
                 && !parser.hasConfederationSegment()
                 && !encoder.isReflected(attributes);
         int kind = (isExternal ? SetKind.EXTERNAL : 0)

@@ -1,5 +1,6 @@
 package org.hopproof.router.bmp;
 
+import org.hopproof.router.session.LeakInspector;
 import io.netty.buffer.Unpooled;
 import java.net.SocketAddress;
 import java.nio.charset.StandardCharsets;
@@ -97,6 +98,11 @@ final class BmpSession extends RouterConnection {
     @Override
     protected @Nullable String findWarning() {
         return skippedContent.findWarning();
+    }
+
+    @Override
+    protected LeakInspector createInspector() {
+        return new PeerInspector(peers.values(), peersByInstance.values());
     }
 
     void handleInitiation(ByteReader information) {

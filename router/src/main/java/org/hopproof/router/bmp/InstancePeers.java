@@ -40,6 +40,19 @@ final class InstancePeers {
         return false;
     }
 
+    /** Returns the peers and the Loc-RIBs that can have a route with {@code firstAs}. */
+    List<MonitoredPeer> listPeers(int firstAs) {
+        List<MonitoredPeer> peers = new ArrayList<>(locRibs);
+        peers.addAll(peersByFirstAs.getOrDefault(firstAs, List.of()));
+        peers.addAll(peersByFirstAs.getOrDefault(ANY_FIRST_AS, List.of()));
+        return peers;
+    }
+
+    /** Returns whether a Loc-RIB has a peer's route, as in {@link MonitoredPeer#findEqualRoute}. */
+    boolean isSelected(Update route, int detail) {
+        return locRibs.stream().anyMatch(locRib -> locRib.findEqualRoute(route, detail) >= 0);
+    }
+
     /** Follows a peer's announcement, which a Loc-RIB may have reported first. */
     void unwatchSelectedRoute(Update route, int detail) {
         for (int position = 0; position < locRibs.size(); position++) {

@@ -1,5 +1,6 @@
 package org.hopproof.router.bmp;
 
+import org.hopproof.router.bgp.RouterCommunities;
 import java.util.Arrays;
 import org.hopproof.core.crypto.SecretHash;
 import org.hopproof.core.path.Asn;
@@ -177,9 +178,13 @@ final class MessageHandler {
         // network's own route.
         removeOwnPrepends(route, state, isInternal ? 0 : 1);
         if (isInternal) {
-            return route.pathLength > 0 ? 0 : UNVERIFIED;
+            if (route.pathLength == 0) {
+                return UNVERIFIED;
+            }
+        } else if (!setNeighbor(route, state)) {
+            return MonitoredPeer.FIRST_AS_MISMATCH;
         }
-        return setNeighbor(route, state) ? 0 : MonitoredPeer.FIRST_AS_MISMATCH;
+        return RouterCommunities.isDenied(route, session.asn) ? MonitoredPeer.DENIED : 0;
     }
 
     /** Returns whether the parsed message has a prefix. An announcement that is not verified acts as a withdrawal. */
@@ -189,14 +194,14 @@ final class MessageHandler {
         peer.startMessage(isPostPolicy());
         while (parser.nextWithdrawal()) {
             hasPrefix = true;
-            if (peer.acceptPrefix(Family.ofIpVersion(route.ipVersion), false)) {
+            if (peer.acceptPrefix(route, false)) {
                 peer.withdrawRoute(route, parser.getPathId(), parser.hasPathId(), false);
             }
         }
         int kind = parser.getAttributeError() == null ? prepareRoute(peer.state) : UNVERIFIED;
         while (parser.nextAnnouncement()) {
             hasPrefix = true;
-            if (!peer.acceptPrefix(Family.ofIpVersion(route.ipVersion), true)) {
+            if (!peer.acceptPrefix(route, true)) {
                 continue;
             }
             if (kind == UNVERIFIED) {

@@ -1,5 +1,8 @@
 package org.hopproof.router.bmp;
 
+import org.hopproof.router.bgp.RouterCommunities;
+import java.util.BitSet;
+import org.hopproof.router.session.RouteVerdict;
 import org.hopproof.core.path.Asn;
 import org.hopproof.core.path.Role;
 import org.hopproof.core.path.Update;
@@ -19,13 +22,17 @@ final class MonitoredPeer {
      */
     static final int FIRST_AS_MISMATCH = 1;
 
-    private static final RouteStore.Owner VERDICT_SINK = new RouteStore.Owner() {};
+    /** The kind of any other set that has the tag of a denied leak. It counts only after the import policy. */
+    static final int DENIED = 2;
 
     final int asn;
     final boolean isLocRib;
 
     /** The distinguisher of the peer's VRF if its routes are not verified, and otherwise null. */
     final @Nullable String skippedInstance;
+
+    /** Has the families whose routes before the import policy are watched. */
+    final AcceptedPrefixes acceptedPrefixes;
 
     PeerState state;
 
@@ -46,6 +53,12 @@ final class MonitoredPeer {
     private final RouteStore[] routesByFamily = new RouteStore[Family.values().length];
 
     private final UnidentifiedRoutes[] unidentifiedByFamily = new UnidentifiedRoutes[Family.values().length];
+
+    /** By family and route index, whether the last verdict rejects the route. */
+    private final BitSet[] rejectedByFamily = new BitSet[Family.values().length];
+
+    /** The set of families that have had a prefix after the import policy. */
+    private int postPolicyFamilies;
 
     /** The set of families whose first pre-policy table has ended. */
     private int completeFamilies;
@@ -71,6 +84,7 @@ final class MonitoredPeer {
         this.instancePeers = instancePeers;
         this.asn = asn;
         this.connection = connection;
+        acceptedPrefixes = new AcceptedPrefixes(connection::addMemoryUsage);
         isConfiguredRouteServer = connection.settings.routeServers().contains(Asn.toLong(asn));
         for (Family family : Family.values()) {
             createRoutes(family);
@@ -80,7 +94,14 @@ final class MonitoredPeer {
     }
 
     private void createRoutes(Family family) {
-        RouteStore store = new RouteStore(connection, VERDICT_SINK);
+        BitSet rejectedIndices = new BitSet(0);
+        RouteStore store = new RouteStore(connection, new RouteStore.Owner() {
+            @Override
+            public void onVerdict(int index, byte code, int leaker, boolean isFirst) {
+                rejectedIndices.set(index, RouteVerdict.isRejected(code) || code == RouteVerdict.HELD);
+            }
+        });
+        rejectedByFamily[family.ordinal()] = rejectedIndices;
         routesByFamily[family.ordinal()] = store;
         unidentifiedByFamily[family.ordinal()] = new UnidentifiedRoutes(store);
     }
@@ -98,13 +119,23 @@ final class MonitoredPeer {
         return isAfterPolicy != family.isIn(prePolicyFamilies);
     }
 
+    boolean isRejected(Family family, int index) {
+        return rejectedByFamily[family.ordinal()].get(index);
+    }
+
+    /** Returns whether the router reports this peer's routes of {@code family} after its import policy. */
+    boolean showsImportPolicy(Family family) {
+        return family.isIn(postPolicyFamilies);
+    }
+
     void startMessage(boolean isAfterPolicy) {
         isPostPolicy = isAfterPolicy;
         isMismatchCounted = false;
     }
 
     /** Returns whether a prefix of the current message must be applied. The first pre-policy route replaces the family's store. */
-    boolean acceptPrefix(Family family, boolean isAnnounced) {
+    boolean acceptPrefix(Update route, boolean isAnnounced) {
+        Family family = Family.ofIpVersion(route.ipVersion);
         if (!hasSentRoutes) {
             hasSentRoutes = true;
             boolean leadsPaths = !state.encoding().isInternal() && getRole(state) != Role.ROUTE_SERVER;
@@ -113,8 +144,15 @@ final class MonitoredPeer {
         }
         if (isAnnounced && !isPostPolicy && !family.isIn(prePolicyFamilies)) {
             prePolicyFamilies |= family.getMask();
+            acceptedPrefixes.addRoutes(getStore(family));
             getStore(family).close();
             createRoutes(family);
+        }
+        if (isPostPolicy) {
+            postPolicyFamilies |= family.getMask();
+            if (family.isIn(prePolicyFamilies)) {
+                acceptedPrefixes.setAccepted(route, isAnnounced && !RouterCommunities.isDenied(route, connection.asn));
+            }
         }
         return isWatched(family, isPostPolicy);
     }
@@ -214,6 +252,7 @@ final class MonitoredPeer {
         for (RouteStore routes : routesByFamily) {
             routes.close();
         }
+        acceptedPrefixes.close();
         if (hasSentRoutes) {
             instancePeers.removePeer(this, firstAsKey);
         }

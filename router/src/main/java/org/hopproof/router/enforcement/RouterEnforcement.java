@@ -64,8 +64,7 @@ public record RouterEnforcement(
             int leakCount,
             int exemptCount,
             int unroutedPrefixCount,
-            boolean isOverLimit,
-            int unfilteredCount) {
+            boolean isOverLimit, int missingTokenCount, int unfilteredCount) {
         return new RouterEnforcement(
                 address,
                 mode,
@@ -73,9 +72,7 @@ public record RouterEnforcement(
                 0,
                 exemptCount,
                 unroutedPrefixCount,
-                isOverLimit,
-                0,
-                null,
+                isOverLimit, missingTokenCount, null,
                 null,
                 false,
                 unfilteredCount);

@@ -19,6 +19,9 @@ public interface FilteringRouter {
     /** Returns the {@link LeakGroup#session} of its routes. */
     String getSessionName();
 
+    /** Returns the routes that should have this network's import token, and lack it. */
+    int countMissingTokens();
+
     /** Returns, for each of {@code groups}, the flags of each of its prefixes. Thread-safe. */
     CompletableFuture<List<byte[]>> inspectRoutes(List<LeakGroup> groups);
 }

@@ -52,6 +52,7 @@ public final class RouterInspection {
     /** @param releasedSources those that were over the limit before */
     public RouterInspection(
             String address,
+            int missingTokenCount,
             List<LeakGroup> groups,
             List<byte[]> flags,
             RouteFilter filter,
@@ -84,6 +85,7 @@ public final class RouterInspection {
                         .distinct()
                         .count(),
                 !releasedPrefixes.isEmpty(),
+                missingTokenCount,
                 counts[Action.STILL_IN_USE.ordinal()] + counts[Action.NOT_IN_FILTER.ordinal()]);
     }
 
@@ -136,7 +138,8 @@ public final class RouterInspection {
         if (rules.getRouterMode(address) == Mode.REPORT_ONLY) {
             return Action.WOULD_REJECT;
         }
-        if ((route.flags & FilteringRouter.DENIED) != 0) {
+        // With several sessions that have the route, one that accepts it decides.
+        if ((route.flags & (FilteringRouter.DENIED | FilteringRouter.ACCEPTED)) == FilteringRouter.DENIED) {
             return Action.REJECTED;
         }
         if (!route.isDeniedByFilter) {

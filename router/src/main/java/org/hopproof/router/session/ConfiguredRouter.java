@@ -1,5 +1,7 @@
 package org.hopproof.router.session;
 
+import org.hopproof.router.facts.FilteringRouter;
+import org.jspecify.annotations.Nullable;
 import io.netty.util.NetUtil;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenCustomHashMap;
@@ -82,6 +84,19 @@ public final class ConfiguredRouter {
 
     synchronized void countFirstAsMismatch() {
         firstAsMismatchCount++;
+    }
+
+    synchronized boolean takesRejections() {
+        return connections.stream().anyMatch(connection -> connection.isEstablished() && connection.takesRejections());
+    }
+
+    /** Returns null unless the router has a session. */
+    synchronized @Nullable FilteringRouter findInspectedRouter() {
+        return connections.stream()
+                .filter(RouterConnection::isEstablished)
+                .reduce((older, newer) -> newer)
+                .map(connection -> new InspectedRouter(this, connection))
+                .orElse(null);
     }
 
     public synchronized RouterStatus getStatus() {

@@ -37,7 +37,7 @@ public abstract class RouterConnection {
     private final PartitionSession[] partitions;
     private final RouterChannelHandler channelHandler;
     private boolean isApplying;
-    private boolean isEstablished;
+    private volatile boolean isEstablished;
     private boolean isClosed;
     private boolean isBurstEndScheduled;
     private long usedBytes = FIXED_BYTES;
@@ -95,6 +95,19 @@ public abstract class RouterConnection {
     /** Returns whether its stores have {@link RouteStore.Owner#readVerifiedRoute}. Thread-safe. */
     protected abstract boolean keepsAttributes();
 
+    /** Called only while the session is established and open. */
+    protected abstract LeakInspector createInspector();
+
+    /** Returns whether the router gets rejections over this established session. Thread-safe. */
+    protected boolean takesRejections() {
+        return false;
+    }
+
+    /** Returns the routes that should have this network's import token, and lack it. Thread-safe. */
+    protected int countMissingTokens() {
+        return 0;
+    }
+
     /** Reports that a timeout of {@link #setIdleTimeouts} has passed. */
     protected void onIdle(IdleState idleState) {}
 
@@ -149,6 +162,10 @@ public abstract class RouterConnection {
 
     final PartitionSession getPartition(int index) {
         return partitions[index];
+    }
+
+    final boolean isEstablished() {
+        return isEstablished;
     }
 
     final boolean isClosed() {

@@ -1,5 +1,9 @@
 package org.hopproof.router.session;
 
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.hopproof.router.facts.FilteringRouter;
 import io.netty.channel.Channel;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -130,11 +134,28 @@ public final class RouterListener implements ReloadableListener {
 
     /** Returns a snapshot of each known router, connected or not. Does not wait for an event loop. */
     public List<RouterStatus> getStatuses() {
-        List<ConfiguredRouter> knownRouters;
+        return listRouters().stream().map(ConfiguredRouter::getStatus).toList();
+    }
+
+    private List<ConfiguredRouter> listRouters() {
         synchronized (routers) {
-            knownRouters = List.copyOf(routers.values());
+            return List.copyOf(routers.values());
         }
-        return knownRouters.stream().map(ConfiguredRouter::getStatus).toList();
+    }
+
+    /** Returns the connected routers of one network's {@code listeners} that take no rejections in any session. */
+    public static List<FilteringRouter> listFilteringRouters(List<RouterListener> listeners) {
+        List<ConfiguredRouter> routers =
+                listeners.stream().flatMap(listener -> listener.listRouters().stream()).toList();
+        Set<InetAddress> rejectingAddresses = routers.stream()
+                .filter(ConfiguredRouter::takesRejections)
+                .map(ConfiguredRouter::getAddress)
+                .collect(Collectors.toSet());
+        return routers.stream()
+                .filter(router -> !rejectingAddresses.contains(router.getAddress()))
+                .map(ConfiguredRouter::findInspectedRouter)
+                .filter(Objects::nonNull)
+                .toList();
     }
 
     @Override

@@ -1,0 +1,35 @@
+package org.hopproof.router.bgp;
+
+import static org.hopproof.router.session.PrefixIndex.ABSENT;
+
+import org.hopproof.core.path.Update;
+import org.hopproof.router.facts.FilteringRouter;
+import org.hopproof.router.session.LeakInspector;
+import org.hopproof.router.session.RouteVerdict;
+
+/** A BGP session carries the routes after the import policy, which tags those that it denies. */
+record CandidateInspector(CandidateRoutes routes, int asn) implements LeakInspector {
+    @Override
+    public int inspectLeak(Update leak) {
+        int firstIndex = routes.prefixes.findPrefix(leak);
+        if (firstIndex == ABSENT) {
+            // It has been withdrawn, so no rejection leaves its prefix without a route.
+            return FilteringRouter.HAS_OTHER_ROUTE;
+        }
+        int flags = 0;
+        int index = firstIndex;
+        do {
+            if (routes.isAccepted(index)) {
+                flags |= FilteringRouter.HAS_OTHER_ROUTE;
+            }
+            if (routes.getVerdictCode(index) == RouteVerdict.LEAK && routes.hasPathOf(index, leak)) {
+                boolean isTagged = RouterCommunities.isDenied(routes.readVerifiedRoute(index), asn);
+                flags |= isTagged ? FilteringRouter.DENIED : FilteringRouter.ACCEPTED;
+            }
+            index = routes.prefixes.getNextIndex(index);
+        } while (index != firstIndex);
+        return (flags & FilteringRouter.HAS_OTHER_ROUTE) == 0 && routes.hasCoveringRoute(leak)
+                ? flags | FilteringRouter.HAS_OTHER_ROUTE
+                : flags;
+    }
+}
