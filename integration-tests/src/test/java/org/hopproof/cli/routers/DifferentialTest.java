@@ -435,8 +435,7 @@ class DifferentialTest {
             });
             initialCounts.put(network.kind, countExtraWithdrawals(network.kind));
         }
-        lab.runHopproof("enforcement mode enforce --as 64510");
-        long deadlineMillis = lab.readModeChangeMillis(hostName) + DEFERRAL_TIMEOUT.toMillis();
+        long deadlineMillis = lab.startEnforcement() + DEFERRAL_TIMEOUT.toMillis();
         Map<RouterKind, Long> counts = new HashMap<>(initialCounts);
         Polling.waitUntil("the timeout of the deferred rejections", timeout, () -> {
             for (RouterKind kind : kinds) {

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import org.hopproof.gateway.client.ClientProfile;
 import java.util.HashMap;
 import org.hopproof.lab.cluster.Polling;
 import com.fasterxml.jackson.databind.JsonNode;
@@ -142,16 +143,18 @@ final class RouterLab implements AutoCloseable {
         Lab.open(directory.resolve("lab")).heal(hostName);
     }
 
-    /** Returns the wall time at which a host accepted the network's mode, which precedes its effect on any router. */
-    long readModeChangeMillis(String hostName) throws IOException {
-        return Json.MAPPER
-                .readTree(directory
-                        .resolve("lab")
-                        .resolve(hostName)
-                        .resolve("data/settings.json")
-                        .toFile())
-                .requiredAt("/networks/64510/enforcement~1mode/changed_millis")
-                .asLong();
+    /** Sets the network's mode to enforce, and returns the wall time just before the request. A command would start a JVM in between. */
+    long startEnforcement() throws IOException {
+        ClientProfile profile = Lab.open(directory.resolve("lab")).getProfile(64510);
+        namespace.writeFile("enforce.py", """
+                import time, urllib.request
+                request = urllib.request.Request("http://%s/v1/networks/64510/enforcement/mode", b'{"mode": "enforce"}',
+                    {"Authorization": "Bearer %s", "Content-Type": "application/json"}, method="PUT")
+                opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+                print(int(time.time() * 1000))
+                opener.open(request)
+                """.formatted(profile.httpAddress(), profile.credential()));
+        return Long.parseLong(namespace.runScript("python3 enforce.py").strip());
     }
 
     /** Returns how many BGP sessions a host has established, including those that have ended. */
