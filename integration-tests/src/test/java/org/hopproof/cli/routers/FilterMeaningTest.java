@@ -3,7 +3,6 @@ package org.hopproof.cli.routers;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
-import org.junit.jupiter.params.provider.CsvSource;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -23,6 +22,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /**
@@ -184,9 +184,13 @@ class FilterMeaningTest {
     @ParameterizedTest
     @CsvSource({"true, true, ''", "false, false, ''", "true, false, 10.0.2.0/24", "false, true, 10.0.1.0/24"})
     void birdIgnoresTheFactsOfAStaleHostWhileTheOtherIsFresh(
-            boolean isFirstFresh, boolean isStandbyFresh, String installedLeak, @TempDir Path directory) throws Exception {
+            boolean isFirstFresh, boolean isStandbyFresh, String installedLeak, @TempDir Path directory)
+            throws Exception {
         RouterKind kind = RouterKind.CURRENT_BIRD;
-        assumeTrue(Namespace.isSupported("ip", "bird") && RouterKind.listAvailableKinds().contains(kind), "needs BIRD 3");
+        assumeTrue(
+                Namespace.isSupported("ip", "bird")
+                        && RouterKind.listAvailableKinds().contains(kind),
+                "needs BIRD 3");
         String table = "protocol static { aspa { table hopproof_%s; }; route aspa %d providers 64501; %s }\n";
         String marker = "route aspa 4294967295 providers 0;";
         try (Namespace router = new Namespace(directory);
@@ -195,17 +199,25 @@ class FilterMeaningTest {
             startRouter(router, kind);
             neighbors.start();
             neighbors.setAnnouncements(IntStream.range(0, 3)
-                    .mapToObj(number -> new Announcement(0, Neighbor.PEER, "10.0." + number + ".0/24", "64501 1" + number))
+                    .mapToObj(number ->
+                            new Announcement(0, Neighbor.PEER, "10.0." + number + ".0/24", "64501 1" + number))
                     .toList());
-            Polling.waitUntil("all routes", Namespace.TIMEOUT, () -> readInstalledPrefixes(router).size() == 3);
+            Polling.waitUntil(
+                    "all routes",
+                    Namespace.TIMEOUT,
+                    () -> readInstalledPrefixes(router).size() == 3);
             router.writeFile(
                     "bird-rtr.conf",
                     RouterLab.readShippedFile("filtering/bird-rtr.conf")
                             + table.formatted("facts", 11, isFirstFresh ? marker : "")
                             + table.formatted("standby_facts", 12, isStandbyFresh ? marker : ""));
             router.waitForOutput("birdc -s router.ctl configure", "Reconfigur");
-            Set<String> expected = installedLeak.isEmpty() ? Set.of("10.0.0.0/24") : Set.of("10.0.0.0/24", installedLeak);
-            Polling.waitUntil("the routes " + expected, Namespace.TIMEOUT, () -> readInstalledPrefixes(router).equals(expected));
+            Set<String> expected =
+                    installedLeak.isEmpty() ? Set.of("10.0.0.0/24") : Set.of("10.0.0.0/24", installedLeak);
+            Polling.waitUntil(
+                    "the routes " + expected,
+                    Namespace.TIMEOUT,
+                    () -> readInstalledPrefixes(router).equals(expected));
         }
     }
 }

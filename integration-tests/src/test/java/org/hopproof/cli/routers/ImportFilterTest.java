@@ -5,7 +5,6 @@ import static org.hopproof.cli.routers.Neighbor.CUSTOMER;
 import static org.hopproof.cli.routers.Neighbor.PEER;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
-import java.util.stream.Collectors;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -17,6 +16,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
 import org.hopproof.lab.cluster.Polling;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.io.TempDir;
@@ -96,7 +96,8 @@ class ImportFilterTest {
                 "bird.conf",
                 router == Router.AROUTESERVER_HOOKS
                         ? RouterLab.readResource("hook-caller.conf")
-                        : RouterLab.readShippedFile(router.isEdge() ? "filtering/bird.conf" : "filtering/bird-route-server.conf"));
+                        : RouterLab.readShippedFile(
+                                router.isEdge() ? "filtering/bird.conf" : "filtering/bird-route-server.conf"));
         machine.writeFile("hopproof-tokens.conf", Files.readString(lab.getTokenFile("bird")));
         BirdRouter.startFiltering(
                 lab,
@@ -110,7 +111,9 @@ class ImportFilterTest {
         String address = lab.connectRouter(machine, 0);
         RouterKind kind = RouterKind.CURRENT_FRR;
         FrrRouter.startDaemons(
-                machine, kind, Files.readString(lab.getTokenFile("frr")) + RouterLab.readShippedFile("filtering/frr.conf"));
+                machine,
+                kind,
+                Files.readString(lab.getTokenFile("frr")) + RouterLab.readShippedFile("filtering/frr.conf"));
         watcherPid = lab.startFilterWatcher(
                 machine, address, "frr", "cat >filter.frr; " + kind.formatCommand("vtysh -f filter.frr"));
     }
@@ -201,7 +204,8 @@ class ImportFilterTest {
         if (router == Router.CURRENT_FRR_EDGE) {
             machine.stopProgram(watcherPid, "TERM");
             lab.waitForActions(Map.of("still_in_use", routes.countDeniedLeaks(), "exempt", 2L));
-            assertThat(lab.runHopproof("status --as 64510")).contains("still accepts " + routes.countDeniedLeaks() + " leaks");
+            assertThat(lab.runHopproof("status --as 64510"))
+                    .contains("still accepts " + routes.countDeniedLeaks() + " leaks");
         }
     }
 
@@ -210,12 +214,17 @@ class ImportFilterTest {
         lab.runHopproof("enforcement limit 0 --as 64510");
         if (router.isEdge()) {
             long unroutedCount = routes.countUnroutedLeaks();
-            lab.waitForActions(Map.of("over_limit", unroutedCount, "rejected", routes.countDeniedLeaks() - unroutedCount));
-            Set<String> prefixes = routes.getAnnouncements().stream().map(Announcement::prefix).collect(Collectors.toSet());
-            Polling.waitUntil("every prefix at a neighbor", Namespace.TIMEOUT, () -> neighbors.readReceivedPaths().keySet().stream()
-                    .map(key -> key.split(" ", 2)[0])
-                    .collect(Collectors.toSet())
-                    .equals(prefixes));
+            lab.waitForActions(
+                    Map.of("over_limit", unroutedCount, "rejected", routes.countDeniedLeaks() - unroutedCount));
+            Set<String> prefixes =
+                    routes.getAnnouncements().stream().map(Announcement::prefix).collect(Collectors.toSet());
+            Polling.waitUntil(
+                    "every prefix at a neighbor",
+                    Namespace.TIMEOUT,
+                    () -> neighbors.readReceivedPaths().keySet().stream()
+                            .map(key -> key.split(" ", 2)[0])
+                            .collect(Collectors.toSet())
+                            .equals(prefixes));
             lab.runHopproof("enforcement limit --as 64510");
         }
     }

@@ -4,9 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
-import org.hopproof.gateway.client.ClientProfile;
-import java.util.HashMap;
-import org.hopproof.lab.cluster.Polling;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.io.InputStream;
@@ -15,6 +12,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -23,8 +21,10 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.hopproof.cli.Main;
 import org.hopproof.daemon.NodeConfig;
+import org.hopproof.gateway.client.ClientProfile;
 import org.hopproof.lab.cluster.JvmOptions;
 import org.hopproof.lab.cluster.Lab;
+import org.hopproof.lab.cluster.Polling;
 import org.hopproof.net.Address;
 import org.hopproof.net.Json;
 import org.hopproof.prover.budget.LinkTokenList;
@@ -101,7 +101,8 @@ final class RouterLab implements AutoCloseable {
         try {
             Polling.waitUntil("the actions " + expectedCounts, Namespace.TIMEOUT, () -> {
                 counts.clear();
-                readJsonLines("enforcement routes").forEach(route -> counts.merge(route.path("action").asText(), 1L, Long::sum));
+                readJsonLines("enforcement routes")
+                        .forEach(route -> counts.merge(route.path("action").asText(), 1L, Long::sum));
                 return counts.equals(expectedCounts);
             });
         } catch (IOException e) {

@@ -70,8 +70,12 @@ final class SeededRoutes {
 
     /** Returns the leaks whose prefixes have no other kind of route. */
     long countUnroutedLeaks() {
-        Set<String> routedPrefixes = listUsableRoutes().stream().map(usable -> usable.get(0).prefix()).collect(Collectors.toSet());
-        return announcements.values().stream().filter(route -> !routedPrefixes.contains(route.prefix())).count();
+        Set<String> routedPrefixes = listUsableRoutes().stream()
+                .map(usable -> usable.get(0).prefix())
+                .collect(Collectors.toSet());
+        return announcements.values().stream()
+                .filter(route -> !routedPrefixes.contains(route.prefix()))
+                .count();
     }
 
     private boolean isUsable(Announcement route) {

@@ -160,7 +160,9 @@ public final class NetworkFilter implements FilterSource {
             Published current = published;
             requests.add(RouterInspection.readFlags(router, routerGroups)
                     .thenApplyAsync(flags -> new RouterInspection(
-                            router.getAddress(), router.countMissingTokens(), routerGroups,
+                            router.getAddress(),
+                            router.countMissingTokens(),
+                            routerGroups,
                             flags,
                             current.denials.filter,
                             current.rules,

@@ -1,6 +1,5 @@
 package org.hopproof.router.bgp;
 
-import org.hopproof.router.session.LeakInspector;
 import io.netty.buffer.Unpooled;
 import io.netty.handler.timeout.IdleState;
 import io.netty.util.NetUtil;
@@ -19,6 +18,7 @@ import org.hopproof.formats.bgp.OpenMessage;
 import org.hopproof.formats.bgp.UpdateEncoding;
 import org.hopproof.formats.bgp.UpdateParser;
 import org.hopproof.router.session.ConfiguredRouter;
+import org.hopproof.router.session.LeakInspector;
 import org.hopproof.router.session.RouterConnection;
 import org.hopproof.router.session.ScannedMessage;
 import org.jspecify.annotations.Nullable;

@@ -1,7 +1,5 @@
 package org.hopproof.router.bgp;
 
-import org.hopproof.router.session.LeakInspector;
-import org.hopproof.router.facts.FilteringRouter;
 import io.netty.channel.EventLoop;
 import io.netty.util.NetUtil;
 import java.net.InetAddress;
@@ -17,6 +15,8 @@ import org.hopproof.router.enforcement.EnforcementRules;
 import org.hopproof.router.enforcement.Mode;
 import org.hopproof.router.enforcement.RejectedRoute;
 import org.hopproof.router.enforcement.RouterEnforcement;
+import org.hopproof.router.facts.FilteringRouter;
+import org.hopproof.router.session.LeakInspector;
 import org.hopproof.router.session.RouterStatus;
 import org.jspecify.annotations.Nullable;
 
@@ -90,7 +90,9 @@ final class RouterState implements EnforcedRouter {
             return CompletableFuture.completedFuture(Map.of());
         }
         return CompletableFuture.supplyAsync(
-                () -> routes == null || isFiltering ? Map.of() : new RejectedRouteListing(routes, address).findRoutes(leaks),
+                () -> routes == null || isFiltering
+                        ? Map.of()
+                        : new RejectedRouteListing(routes, address).findRoutes(leaks),
                 eventLoop);
     }
 

@@ -1,10 +1,10 @@
 package org.hopproof.router.bmp;
 
-import org.hopproof.router.session.AttributeSets;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.function.LongConsumer;
 import org.hopproof.core.crypto.SecretHash;
 import org.hopproof.core.path.Update;
+import org.hopproof.router.session.AttributeSets;
 import org.hopproof.router.session.PrefixIndex;
 import org.hopproof.router.session.RouteStore;
 

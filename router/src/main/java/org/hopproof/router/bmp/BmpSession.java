@@ -1,6 +1,5 @@
 package org.hopproof.router.bmp;
 
-import org.hopproof.router.session.LeakInspector;
 import io.netty.buffer.Unpooled;
 import java.net.SocketAddress;
 import java.nio.charset.StandardCharsets;
@@ -15,6 +14,7 @@ import org.hopproof.formats.bgp.ByteReader;
 import org.hopproof.formats.bgp.MalformedMessageException;
 import org.hopproof.net.SocketTuning;
 import org.hopproof.router.session.ConfiguredRouter;
+import org.hopproof.router.session.LeakInspector;
 import org.hopproof.router.session.RouterConnection;
 import org.hopproof.router.session.ScannedMessage;
 import org.jspecify.annotations.Nullable;

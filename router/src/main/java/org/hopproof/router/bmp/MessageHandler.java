@@ -1,6 +1,5 @@
 package org.hopproof.router.bmp;
 
-import org.hopproof.router.bgp.RouterCommunities;
 import java.util.Arrays;
 import org.hopproof.core.crypto.SecretHash;
 import org.hopproof.core.path.Asn;
@@ -17,6 +16,7 @@ import org.hopproof.formats.bgp.PrefixList;
 import org.hopproof.formats.bgp.RouteDecoder;
 import org.hopproof.formats.bgp.UpdateParser;
 import org.hopproof.formats.bgp.UpdateScanner;
+import org.hopproof.router.bgp.RouterCommunities;
 import org.hopproof.router.session.AttributeSets;
 import org.hopproof.router.session.ScannedMessage;
 import org.jspecify.annotations.Nullable;

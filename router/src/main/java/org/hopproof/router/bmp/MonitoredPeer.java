@@ -1,14 +1,14 @@
 package org.hopproof.router.bmp;
 
-import org.hopproof.router.bgp.RouterCommunities;
 import java.util.BitSet;
-import org.hopproof.router.session.RouteVerdict;
 import org.hopproof.core.path.Asn;
 import org.hopproof.core.path.Role;
 import org.hopproof.core.path.Update;
 import org.hopproof.formats.bgp.Family;
+import org.hopproof.router.bgp.RouterCommunities;
 import org.hopproof.router.session.PrefixIndex;
 import org.hopproof.router.session.RouteStore;
+import org.hopproof.router.session.RouteVerdict;
 import org.jspecify.annotations.Nullable;
 
 /**

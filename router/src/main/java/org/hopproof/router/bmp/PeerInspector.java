@@ -52,7 +52,9 @@ final class PeerInspector implements LeakInspector {
         RouteStore store = peer.getStore(family);
         int setId = store.getSetId(index);
         if (peer.isLocRib || peer.isWatched(family, true)) {
-            return store.getSets().getKind(setId) == MonitoredPeer.DENIED ? FilteringRouter.DENIED : FilteringRouter.ACCEPTED;
+            return store.getSets().getKind(setId) == MonitoredPeer.DENIED
+                    ? FilteringRouter.DENIED
+                    : FilteringRouter.ACCEPTED;
         }
         // With ADD-PATH, an accepted prefix may be that of another path.
         if (peer.showsImportPolicy(family) && !family.isIn(peer.state.encoding().addPathFamilies())) {

@@ -64,7 +64,9 @@ public record RouterEnforcement(
             int leakCount,
             int exemptCount,
             int unroutedPrefixCount,
-            boolean isOverLimit, int missingTokenCount, int unfilteredCount) {
+            boolean isOverLimit,
+            int missingTokenCount,
+            int unfilteredCount) {
         return new RouterEnforcement(
                 address,
                 mode,
@@ -72,7 +74,9 @@ public record RouterEnforcement(
                 0,
                 exemptCount,
                 unroutedPrefixCount,
-                isOverLimit, missingTokenCount, null,
+                isOverLimit,
+                missingTokenCount,
+                null,
                 null,
                 false,
                 unfilteredCount);

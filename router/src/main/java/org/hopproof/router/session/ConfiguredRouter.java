@@ -1,7 +1,5 @@
 package org.hopproof.router.session;
 
-import org.hopproof.router.facts.FilteringRouter;
-import org.jspecify.annotations.Nullable;
 import io.netty.util.NetUtil;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenCustomHashMap;
@@ -12,6 +10,8 @@ import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.hopproof.core.crypto.SecretHash;
+import org.hopproof.router.facts.FilteringRouter;
+import org.jspecify.annotations.Nullable;
 
 /** One address in a listener's {@code routers}, with its open connections. {@link #getStatus} is thread-safe. */
 public final class ConfiguredRouter {

@@ -29,8 +29,11 @@ record InspectedRouter(ConfiguredRouter router, RouterConnection connection) imp
         return CompletableFuture.supplyAsync(
                 () -> {
                     // The routes of a closed session are about to leave the listing, and must not count as unrouted.
-                    LeakInspector inspector = connection.isClosed() ? leak -> HAS_OTHER_ROUTE : connection.createInspector();
-                    return groups.stream().map(group -> inspectGroup(group, inspector)).toList();
+                    LeakInspector inspector =
+                            connection.isClosed() ? leak -> HAS_OTHER_ROUTE : connection.createInspector();
+                    return groups.stream()
+                            .map(group -> inspectGroup(group, inspector))
+                            .toList();
                 },
                 router.context.getEventLoop());
     }

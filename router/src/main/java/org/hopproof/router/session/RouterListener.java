@@ -1,17 +1,17 @@
 package org.hopproof.router.session;
 
-import java.util.Objects;
-import java.util.Set;
-import java.util.stream.Collectors;
-import org.hopproof.router.facts.FilteringRouter;
 import io.netty.channel.Channel;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.hopproof.net.Address;
+import org.hopproof.router.facts.FilteringRouter;
 
 /**
  * A {@code [[bgp]]} or {@code [[bmp]]} table: its sockets and its routers. A router in a subnet is known from its first
@@ -145,8 +145,9 @@ public final class RouterListener implements ReloadableListener {
 
     /** Returns the connected routers of one network's {@code listeners} that take no rejections in any session. */
     public static List<FilteringRouter> listFilteringRouters(List<RouterListener> listeners) {
-        List<ConfiguredRouter> routers =
-                listeners.stream().flatMap(listener -> listener.listRouters().stream()).toList();
+        List<ConfiguredRouter> routers = listeners.stream()
+                .flatMap(listener -> listener.listRouters().stream())
+                .toList();
         Set<InetAddress> rejectingAddresses = routers.stream()
                 .filter(ConfiguredRouter::takesRejections)
                 .map(ConfiguredRouter::getAddress)

@@ -26,7 +26,9 @@ import org.hopproof.core.verdict.Verdict;
 import org.hopproof.formats.bgp.Family;
 import org.hopproof.formats.bgp.OpenMessage;
 import org.hopproof.formats.bgp.TestMessages;
+import org.hopproof.formats.text.PrefixText;
 import org.hopproof.net.KnownIssue;
+import org.hopproof.router.facts.FilteringRouter;
 import org.hopproof.router.session.ConfiguredRouter;
 import org.hopproof.router.session.ManualVerifier;
 import org.hopproof.router.session.RouterMemory;
@@ -48,7 +50,8 @@ class BmpSessionTest {
     private final ManualVerifier verifier = new ManualVerifier();
     private RouterMemory memory = RouterMemory.createForHeap();
     private ConfiguredRouter router;
-    private final EmbeddedChannel channel = new EmbeddedChannel(createSession().getChannelHandler());
+    private final BmpSession firstSession = createSession();
+    private final EmbeddedChannel channel = new EmbeddedChannel(firstSession.getChannelHandler());
 
     private BmpSession createSession() {
         BmpSettings settings = new BmpSettings(
@@ -167,6 +170,37 @@ class BmpSessionTest {
         sendUpdate(0, 64501, ROUTE);
         sendUpdate(POST_POLICY, 64501, encodeUpdate(PREFIX, "", ""));
         assertThat(verifier.getWatchedRoutes()).containsExactly("192.0.2.0/24 64501 64500");
+    }
+
+    /** Gives the customer's routes a leak's verdict, and returns the flags of the one for {@code PREFIX}. */
+    private int inspectCustomersLeak() {
+        verifier.reportVerdicts(
+                route -> ManualVerifier.createResult(route.path[0] == CUSTOMER ? Verdict.INVALID : Verdict.VALID));
+        Update leak = Update.of(Role.UNSPECIFIED, CUSTOMER, 64500);
+        PrefixText.parse("192.0.2.0/24", leak);
+        return firstSession.createInspector().inspectLeak(leak);
+    }
+
+    @Test
+    void showsADenialOnlyWithTheRoutesAfterTheImportPolicy() {
+        String leak = encodeUpdate("", encodePath(CUSTOMER, 64500), PREFIX);
+        sendUpdate(0, CUSTOMER, leak);
+        assertThat(inspectCustomersLeak()).isZero();
+        sendUpdate(POST_POLICY, CUSTOMER, leak);
+        assertThat(inspectCustomersLeak()).isEqualTo(FilteringRouter.ACCEPTED);
+        sendUpdate(POST_POLICY, CUSTOMER, encodeUpdate(PREFIX, "", ""));
+        assertThat(inspectCustomersLeak()).isEqualTo(FilteringRouter.DENIED);
+        sendUpdate(0, 64501, encodeUpdate("", encodePath(64501), "08c0"));
+        assertThat(inspectCustomersLeak()).isEqualTo(FilteringRouter.DENIED | FilteringRouter.HAS_OTHER_ROUTE);
+    }
+
+    @Test
+    void remembersAnAcceptedRouteThatPrecedesThePeersFirstPrePolicyRoute() {
+        String leak = encodeUpdate("", encodePath(CUSTOMER, 64500), PREFIX);
+        sendUpdate(POST_POLICY, CUSTOMER, leak);
+        assertThat(inspectCustomersLeak()).isEqualTo(FilteringRouter.ACCEPTED);
+        sendUpdate(0, CUSTOMER, leak);
+        assertThat(inspectCustomersLeak()).isEqualTo(FilteringRouter.ACCEPTED);
     }
 
     @Test

@@ -28,7 +28,8 @@ class RouterInspectionTest {
 
     private static RouterInspection inspectUnroutedLeak(LeakGroup group, Set<Source> releasedSources) {
         return new RouterInspection(
-                "192.0.2.1", 0,
+                "192.0.2.1",
+                0,
                 List.of(group),
                 List.of(new byte[group.prefixes().size()]),
                 RouteFilter.EMPTY,
@@ -44,7 +45,8 @@ class RouterInspectionTest {
         List<byte[]> flags = List.of(new byte[] {DENIED, ACCEPTED, 0}, new byte[] {ACCEPTED}, new byte[] {ACCEPTED});
         RouteFilter filter = new RouteFilter(true, List.of(filtered.proof().pattern()), List.of());
 
-        RouterInspection inspection = new RouterInspection("192.0.2.1", 0, groups, flags, filter, LIMIT_OF_10, Set.of());
+        RouterInspection inspection =
+                new RouterInspection("192.0.2.1", 0, groups, flags, filter, LIMIT_OF_10, Set.of());
         assertThat(listActions(inspection))
                 .containsExactly(
                         Action.REJECTED, Action.STILL_IN_USE, Action.UNCONFIRMED, Action.NOT_IN_FILTER, Action.EXEMPT);
