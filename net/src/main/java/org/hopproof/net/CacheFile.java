@@ -14,6 +14,7 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.zip.CRC32C;
 import java.util.zip.CheckedOutputStream;
+import org.hopproof.core.BadInputException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -58,7 +59,7 @@ public final class CacheFile {
             }
         } catch (NoSuchFileException e) {
             return false;
-        } catch (IOException e) {
+        } catch (IOException | BadInputException e) {
             LOGGER.warn("starting without {}: {}", path, e.getMessage());
             return false;
         }

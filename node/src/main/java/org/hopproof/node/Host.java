@@ -12,6 +12,7 @@ import java.util.function.Function;
 import org.hopproof.core.policy.AspaRecords;
 import org.hopproof.log.client.LogClient;
 import org.hopproof.log.client.LogMirror;
+import org.hopproof.log.client.MirrorFile;
 import org.hopproof.net.Clock;
 import org.hopproof.net.Environment;
 import org.hopproof.net.Identity;
@@ -76,7 +77,7 @@ public final class Host implements Closeable {
                 })
                 .toList();
         cacheSaver =
-                new CacheSaver(mirror, new SavedLinks(settings.files().getLinksFile(), verifiers, networkVerifiers));
+                new CacheSaver(mirror, new MirrorFile(settings.files().getMirrorFile(), logClient.getFederation()), new SavedLinks(settings.files().getLinksFile(), verifiers, networkVerifiers));
         nodes.forEach(node -> nodesByAsn.put(node.getAsn(), node));
         provers.whenReady().whenComplete((unused, failure) -> {
             if (failure != null) {
@@ -84,7 +85,7 @@ public final class Host implements Closeable {
             } else {
                 hostTransport
                         .whenSettled()
-                        .thenCompose(settled -> cacheSaver.whenRestored())
+                        .thenCompose(settled -> cacheSaver.refreshLinks())
                         .thenCompose(restored -> warmUp.apply(this))
                         .whenComplete((result, ignored) -> {
                             hostTransport.getEndpoint().setWarmingUp(false);

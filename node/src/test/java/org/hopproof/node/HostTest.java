@@ -220,6 +220,20 @@ class HostTest {
     }
 
     @Test
+    void restartedHostDecidesItsKnownPathsWhileEveryOtherHostIsDown() throws Exception {
+        router.verifyPath(Role.PROVIDER, VALID_PATH);
+        for (int index = 0; index < federation.hosts.size(); index++) {
+            federation.stopHost(index);
+        }
+
+        federation.restartHost(0);
+
+        Result result = new TestRouter(federation, VERIFIER).verifyOnce(Update.of(Role.PROVIDER, VALID_PATH), false);
+        assertThat(result.verdict).isEqualTo(Verdict.VALID);
+        assertThat(federation.getSettings(0).files().getMirrorFile()).exists();
+    }
+
+    @Test
     void proverThatLiesGivesUnknown() throws Exception {
         federation.replaceProvers(
                 ORIGIN_HOST, honest -> (question, writer) -> honest.handleQuestion(question, new LyingWriter(writer)));

@@ -25,6 +25,7 @@ import org.hopproof.prover.state.NetworkOrigin;
  *                  admission.json    the public keys of a host's only network
  * dataDirectory    records.db        the cached records
  *                  links.bin         the verifiers' answers and tokens
+ *                  mirror.bin        the directory
  * </pre>
  */
 public record HostFiles(Path keyDirectory, Path dataDirectory) {
@@ -43,6 +44,10 @@ public record HostFiles(Path keyDirectory, Path dataDirectory) {
 
     public Path getAccessFile() {
         return keyDirectory.resolve(AccessFile.FILE_NAME);
+    }
+
+    public Path getMirrorFile() {
+        return dataDirectory.resolve("mirror.bin");
     }
 
     public Path getLinksFile() {

@@ -19,6 +19,7 @@ import org.hopproof.core.path.Asn;
 import org.hopproof.log.client.LogClient;
 import org.hopproof.log.client.LogMirror;
 import org.hopproof.log.client.LogView;
+import org.hopproof.log.client.MirrorFile;
 import org.hopproof.log.directory.Directory;
 import org.hopproof.net.Clock;
 import org.hopproof.net.DurableFiles;
@@ -140,6 +141,7 @@ public final class ProverGroup implements QuestionHandler, Closeable {
             cache = StateCache.open(files.dataDirectory(), clock);
             ProverGroup group =
                     new ProverGroup(files, lock, cache, origins, new WriterKey(identity), limits, client, clock);
+            group.mirror.resumeFrom(new MirrorFile(files.getMirrorFile(), client.getFederation()).loadDirectory());
             group.driver.start();
             return group;
         } catch (IOException | RuntimeException e) {

@@ -5,7 +5,9 @@ import java.io.DataOutputStream;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.hopproof.log.directory.Directory;
@@ -13,6 +15,7 @@ import org.hopproof.net.CacheFile;
 import org.hopproof.verifier.cache.AnswerCache;
 import org.hopproof.verifier.cache.LinkCodec;
 import org.hopproof.verifier.fetch.LogReader;
+import org.hopproof.verifier.fetch.Querier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -28,6 +31,7 @@ public final class SavedLinks {
     private final CacheFile file;
     private final VerifierGroup group;
     private final Map<Integer, NetworkVerifier> verifiersByAsn;
+    private final Set<NetworkVerifier> restoredVerifiers = new HashSet<>();
     private long savedOutcomeCount;
     private int restoredCount;
 
@@ -55,10 +59,21 @@ public final class SavedLinks {
             input.readFully(chunk, 0, length);
             NetworkVerifier verifier = verifiersByAsn.get(asn);
             if (verifier != null) {
+                restoredVerifiers.add(verifier);
                 AnswerCache cache = verifier.getOrCreateCache();
                 cache.recordUse(LogReader.toMillis(group.clock.getMonotonicNanos()));
                 restoredCount += LinkCodec.decodeLinks(chunk, length, getDirectory(), cache);
             }
+        }
+    }
+
+    /** Starts to fetch the restored answers that are outdated and need a live question. The relays must be connected. */
+    public void refreshLinks() {
+        for (NetworkVerifier verifier : restoredVerifiers) {
+            VerifierLoop loop = group.getLoop(verifier.getEventLoop());
+            loop.pipeline
+                    .createRefresher(loop.eventLoop, new Querier(verifier.asn, verifier.getOrCreateCache(), null))
+                    .start();
         }
     }
 

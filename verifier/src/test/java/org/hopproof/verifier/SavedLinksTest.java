@@ -2,6 +2,7 @@ package org.hopproof.verifier;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.hopproof.verifier.SimulatedFederation.createSealedPath;
+import static org.hopproof.verifier.SimulatedFederation.createTaggedPath;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -18,11 +19,14 @@ import org.hopproof.log.directory.Directory;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SavedLinksTest extends SimulationTestBase {
     private static final int VERIFIER = 99;
 
     private Path file;
+    private SavedLinks savedLinks;
 
     @BeforeEach
     void selectFile(@TempDir Path directory) {
@@ -41,7 +45,8 @@ class SavedLinksTest extends SimulationTestBase {
 
     private NetworkVerifier restoreVerifier(int asn) {
         NetworkVerifier restored = federation.createVerifier(asn);
-        new SavedLinks(file, federation.group, List.of(restored)).restoreLinks();
+        savedLinks = new SavedLinks(file, federation.group, List.of(restored));
+        savedLinks.restoreLinks();
         return restored;
     }
 
@@ -93,6 +98,43 @@ class SavedLinksTest extends SimulationTestBase {
 
         assertThat(restartVerifier().verifyUpdate(createPath(WEST, ORIGIN)).verdict)
                 .isEqualTo(Verdict.VALID);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {WEST, EAST})
+    void refreshRenewsAPeeringThatWasProvenLiveAndRetriesAProverThatIsDown(int committer) {
+        router.verifyUpdate(createTaggedPath(PEERING_PATH));
+        saveLinks();
+        federation.commitAgain(committer);
+        federation.questions.clear();
+        federation.provers.get(WEST).behavior = SimulatedProver.Behavior.DOWN;
+        Router restarted = restartVerifier();
+
+        savedLinks.refreshLinks();
+        federation.advanceTime(500);
+        federation.provers.get(WEST).behavior = SimulatedProver.Behavior.ANSWERS;
+        federation.advanceTime(60_000);
+        stopProvers();
+
+        assertThat(federation.questions).hasSize(2).allMatch(question -> question.requiresToken);
+        assertThat(restarted.verifyUpdate(createPath(PEERING_PATH)).verdict).isEqualTo(Verdict.VALID);
+    }
+
+    @Test
+    void refreshThatIsRefusedNeitherGuessesNorDelaysARoute() {
+        router.verifyUpdate(createPath(WEST, ORIGIN));
+        saveLinks();
+        federation.commitAgain(ORIGIN);
+        federation.questions.clear();
+        federation.provers.get(ORIGIN).behavior = SimulatedProver.Behavior.BLOCKS;
+        Router restarted = restartVerifier();
+
+        savedLinks.refreshLinks();
+        federation.advanceTime(100);
+        federation.provers.get(ORIGIN).behavior = SimulatedProver.Behavior.ANSWERS;
+
+        assertThat(federation.questions).singleElement().matches(question -> question.requiresToken);
+        assertThat(restarted.verifyUpdate(createPath(WEST, ORIGIN)).verdict).isEqualTo(Verdict.VALID);
     }
 
     @Test

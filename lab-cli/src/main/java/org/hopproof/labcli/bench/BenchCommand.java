@@ -159,6 +159,11 @@ public final class BenchCommand {
         return runScenario(Scenario.ROLLING_RESTART, options);
     }
 
+    @Command(name = "restart", description = "A mass reset, and the same routes after every host has restarted.")
+    int runRestart(@Mixin RunOptions options) throws IOException {
+        return runScenario(Scenario.RESTART, options);
+    }
+
     private int runScenario(Scenario scenario, RunOptions options) throws IOException {
         return runScenario(new BenchParameters(scenario), options);
     }

@@ -84,6 +84,7 @@ public final class Bench {
                 case FAILOVER -> FaultScenarios.runFailover(run);
                 case ROLLING_RESTART -> FaultScenarios.runRollingRestart(run);
                 case TRANSIT_FAILURE -> TransitFailure.run(run);
+                case RESTART -> RestartScenario.run(run);
                 case HUB_CHANGE -> HubChange.run(run);
             }
         }

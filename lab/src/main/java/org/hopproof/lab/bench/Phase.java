@@ -61,6 +61,9 @@ final class Phase {
     Action action = startNanos -> {};
     boolean requiresColdVerifiers = true;
 
+    /** False in a phase that only prepares another. */
+    boolean hasShareGoals = true;
+
     private final BenchRun run;
     private final String name;
     private final OptionalLong startOffsetMillis;
@@ -302,12 +305,12 @@ final class Phase {
                     tracker.traffic.name().startsWith(StrippedRoutes.UNDECIDABLE_PREFIX)
                             ? "leaks_proven_on_undecidable_routes"
                             : "leaks_proven",
-                    tracker.countProvenLeaks(condition == LoadCondition.STRIPPED ? Traffic.NORMAL_PASSING_SHARE : 0),
+                    tracker.countProvenLeaks(hasShareGoals && condition == LoadCondition.STRIPPED ? Traffic.NORMAL_PASSING_SHARE : 0),
                     Share::merge);
             shares.merge(
                     "routes_decided_in_two_round_trips_and_100_ms",
                     tracker.countTimelyDecisions(
-                            condition != LoadCondition.DEFAULT && run.parameters.spansContinents
+                            hasShareGoals && condition != LoadCondition.DEFAULT && run.parameters.spansContinents
                                     ? Traffic.NORMAL_PASSING_SHARE
                                     : 0),
                     Share::merge);

@@ -32,7 +32,7 @@ final class ResetScenarios {
     }
 
     /** A router gets routes from at most half of the origins, which keeps the plan above one new hop per update. */
-    private static UpdatePlan planResets(BenchRun run, double updateCount) {
+    static UpdatePlan planResets(BenchRun run, double updateCount) {
         int[] routers =
                 run.takeRouters((int) Math.max(MIN_ROUTER_COUNT, Math.ceil(2 * updateCount / run.topology.getSize())));
         return run.patterns.planResets(

@@ -18,6 +18,7 @@ public enum Scenario {
             List.of("kill-host", "pause-host", "isolate-host", "kill-relay", "pause-relay", "isolate-relay")),
     TRANSIT_FAILURE(1_000_000, 5, List.of()),
     ROLLING_RESTART(20_000, 400, List.of()),
+    RESTART(300_000, 5, List.of("hour", "day", "every-epoch")),
     HUB_CHANGE(20_000, 35, List.of("most-customers", "most-peers", "every-second"));
 
     /** The size of the federation for which the default rates are set. */

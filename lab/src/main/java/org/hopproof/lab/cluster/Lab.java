@@ -279,6 +279,16 @@ public final class Lab implements Cluster, AutoCloseable {
         group.getControl(name).kill();
     }
 
+    /** Stops the processes together, as a service manager would, and waits for them. */
+    public void terminate(List<String> names) throws IOException {
+        for (String name : names) {
+            group.getControl(name).requestStop();
+        }
+        for (String name : names) {
+            group.getControl(name).awaitExit();
+        }
+    }
+
     public void pause(String name) throws IOException {
         group.getControl(name).setPaused(true);
     }

@@ -110,6 +110,17 @@ record ProcessControl(LabFiles files, Launch launch) {
 
     void kill() throws IOException {
         findProcess().ifPresent(ProcessId::kill);
+        awaitExit();
+    }
+
+    void requestStop() throws IOException {
+        Optional<ProcessId> process = findProcess();
+        if (process.isPresent()) {
+            process.get().sendSignal("TERM");
+        }
+    }
+
+    void awaitExit() throws IOException {
         Polling.waitUntil(
                 getName() + " to exit", SIGNAL_TIMEOUT, () -> findProcess().isEmpty());
     }

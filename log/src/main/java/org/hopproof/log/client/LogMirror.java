@@ -58,6 +58,7 @@ public final class LogMirror implements AutoCloseable {
     private volatile boolean isClosed;
     private volatile boolean isDenied;
     private String lastFailure = "";
+    private @Nullable Directory savedDirectory;
 
     /** The syncs since the last successful one that have shown another history. */
     private int forkCount;
@@ -78,6 +79,11 @@ public final class LogMirror implements AutoCloseable {
         LogMirror mirror = new LogMirror(client, null, null, clock);
         mirror.start();
         return mirror;
+    }
+
+    /** Precedes {@link #start()}. No view shows {@code directory} before a sync has confirmed it as an ancestor of the log. */
+    public void resumeFrom(@Nullable Directory directory) {
+        savedDirectory = directory;
     }
 
     public void start() {
@@ -172,19 +178,20 @@ public final class LogMirror implements AutoCloseable {
     }
 
     private void syncOnce(List<CompletableFuture<LogView>> batch) throws InterruptedException {
-        Directory known = view.directory();
+        Directory known = savedDirectory != null ? savedDirectory : view.directory();
         long sendNanos = clock.getMonotonicNanos();
         long sendMillis = clock.getWallMillis();
         RegisterSync sync;
         try {
-            sync = sendSync(known, batch.isEmpty()).get();
+            // A host has no link to a relay before its first view.
+            sync = sendSync(known, batch.isEmpty() && savedDirectory == null).get();
         } catch (ExecutionException e) {
-            reportFailure(e.getCause() == null ? e : e.getCause(), batch);
+            handleFailure(e.getCause() == null ? e : e.getCause(), batch);
             return;
         }
         Directory directory = sync.directory();
         if (directory.getHeight() <= known.getHeight() && !directory.getHead().equals(known.getHead())) {
-            reportFailure(new ForkException(known.getHead(), directory.getHead()), batch);
+            handleFailure(new ForkException(known.getHead(), directory.getHead()), batch);
             return;
         }
         if (!lastFailure.isEmpty()) {
@@ -193,6 +200,7 @@ public final class LogMirror implements AutoCloseable {
         }
         LogView synced = new LogView(directory, sendNanos, sendMillis);
         forkCount = 0;
+        savedDirectory = null;
         if (subscriber == null) {
             publishView(synced);
         } else {
@@ -200,6 +208,17 @@ public final class LogMirror implements AutoCloseable {
         }
         firstSync.complete(synced);
         batch.forEach(request -> request.complete(synced));
+    }
+
+    /** Nothing was derived from a saved directory, so one that the log has lost is only dropped. */
+    private void handleFailure(Throwable failure, List<CompletableFuture<LogView>> batch) throws InterruptedException {
+        if (savedDirectory != null && failure instanceof ForkException) {
+            LOGGER.warn("discarding the saved directory: {}", failure.getMessage());
+            savedDirectory = null;
+            syncOnce(batch);
+        } else {
+            reportFailure(failure, batch);
+        }
     }
 
     private CompletableFuture<RegisterSync> sendSync(Directory known, boolean isPeriodic) {

@@ -457,7 +457,7 @@ public final class AnswerCache {
     }
 
     /** Returns the first end of the link after that of {@code end}, or {@link #NO_END}, which also stands for the start. */
-    int findNextLink(int end) {
+    public int findNextLink(int end) {
         long[] entries = table;
         for (int entry = (end & -STRIDE) + STRIDE; entry < entries.length; entry += STRIDE) {
             if (entries[entry] != 0) {

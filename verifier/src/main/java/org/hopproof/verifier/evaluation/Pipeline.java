@@ -1,5 +1,6 @@
 package org.hopproof.verifier.evaluation;
 
+import io.netty.channel.EventLoop;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.function.Supplier;
 import org.hopproof.core.path.NormalizedPath;
@@ -12,7 +13,9 @@ import org.hopproof.verifier.cache.AnswerCache;
 import org.hopproof.verifier.cache.CacheLock;
 import org.hopproof.verifier.fetch.AnswerSources;
 import org.hopproof.verifier.fetch.FetchCounters;
+import org.hopproof.verifier.fetch.LinkRefresher;
 import org.hopproof.verifier.fetch.LogReader;
+import org.hopproof.verifier.fetch.Querier;
 import org.hopproof.verifier.fetch.QuestionDispatcher;
 import org.hopproof.verifier.fetch.SlotTable;
 import org.hopproof.verifier.fetch.Waiters;
@@ -143,6 +146,11 @@ public final class Pipeline implements Waiters {
     /** Reports that the path of the evaluation in {@code slot} now has {@code pathId}. Not during {@link #runStages}. */
     public void movePath(int slot, int pathId) {
         evaluations.getSlot(slot).pathId = pathId;
+    }
+
+    /** See {@link LinkRefresher}. */
+    public LinkRefresher createRefresher(EventLoop eventLoop, Querier querier) {
+        return new LinkRefresher(eventLoop, log, dispatcher, querier);
     }
 
     /** Makes the evaluations and questions of a long-lived {@code source} cheaper, until {@link #releaseSource}. */

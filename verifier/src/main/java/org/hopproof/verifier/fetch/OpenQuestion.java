@@ -31,6 +31,7 @@ final class OpenQuestion extends Slot<Querier> {
     int tokenHash;
     int tokenCount;
     int subjectEpoch;
+    boolean isRefresh;
 
     // Of a lookup.
     /** May have {@link AnswerCache#LOOKUP_TOKEN_BIT}. */

@@ -146,6 +146,10 @@ final class OutcomeWriter {
         int end = closeQuestion(question, cache);
         boolean isCurrent = question.isCurrent(log);
         boolean isRefused = reason == Reason.BUDGET_EXCEEDED;
+        if (question.isRefresh) {
+            wakeWaiters(question, cache, end, Waiters.CHANGED);
+            return;
+        }
         if (isRefused && question.tokenCount > 0) {
             question.tokenCount = 0;
             // A remembered link token that was refused is forgotten.

@@ -166,17 +166,27 @@ public final class QuestionDispatcher {
      * Reason#NONE}. With any, the prover must refuse unless one is valid, so that a forged token spends no budget.
      */
     public Reason sendQuestion(Querier querier, int end, long[] tokens, int tokenCount, int tokenHash) {
+        return sendQuestion(querier, end, tokens, tokenCount, tokenHash, false);
+    }
+
+    /** Asks {@code end} for no path. The prover must refuse unless the answer token is valid, and a failure is not cached. */
+    Reason sendRefresh(Querier querier, int end) {
+        return sendQuestion(querier, end, NO_TOKENS, 0, querier.getCache().getTokenHash(end), true);
+    }
+
+    private Reason sendQuestion(Querier querier, int end, long[] tokens, int tokenCount, int tokenHash, boolean isRefresh) {
         Directory directory = log.getDirectory();
         AnswerCache cache = querier.getCache();
         describeQuestion(question, querier, end, directory);
         question.answerToken = cache.getAnswerToken(end);
-        question.requiresToken = tokenCount > 0;
+        question.requiresToken = tokenCount > 0 || isRefresh;
         for (int index = 0; index < Question.LINK_TOKEN_COUNT; index++) {
             question.linkTokens[index] = index < tokenCount ? tokens[index] : 0;
         }
-        int kind = tokenCount > 0 ? AnswerCache.ASKING_WITH_TOKEN : AnswerCache.ASKING_WITHOUT_TOKEN;
+        int kind = question.requiresToken ? AnswerCache.ASKING_WITH_TOKEN : AnswerCache.ASKING_WITHOUT_TOKEN;
         OpenQuestion sent = addQuestion(querier, end);
         sent.kind = kind;
+        sent.isRefresh = isRefresh;
         sent.tokenHash = tokenHash;
         sent.subjectEpoch = question.subjectEpoch;
         sent.tokenCount = tokenCount;
@@ -188,7 +198,7 @@ public final class QuestionDispatcher {
             counters.openQuestionCount++;
             return failure;
         }
-        if (failure == Reason.UNREACHABLE) {
+        if (failure == Reason.UNREACHABLE && !isRefresh) {
             writer.storeFailure(sent, cache, end, failure);
         }
         questions.freeSlot(sent, querier);
