@@ -76,8 +76,10 @@ public final class Host implements Closeable {
                     return new Node(prover, verifier);
                 })
                 .toList();
-        cacheSaver =
-                new CacheSaver(mirror, new MirrorFile(settings.files().getMirrorFile(), logClient.getFederation()), new SavedLinks(settings.files().getLinksFile(), verifiers, networkVerifiers));
+        cacheSaver = new CacheSaver(
+                mirror,
+                new MirrorFile(settings.files().getMirrorFile(), logClient.getFederation()),
+                new SavedLinks(settings.files().getLinksFile(), verifiers, networkVerifiers));
         nodes.forEach(node -> nodesByAsn.put(node.getAsn(), node));
         provers.whenReady().whenComplete((unused, failure) -> {
             if (failure != null) {

@@ -121,9 +121,7 @@ class SealingTest extends ProverTestBase implements BundlePublisher {
     }
 
     private static LookupToken readLookupToken(Reply reply) {
-        return new LookupToken(
-                LookupToken.readFirstHalf(reply.peerFields(), PeerClaims.LOOKUP_TOKEN_OFFSET),
-                LookupToken.readSecondHalf(reply.peerFields(), PeerClaims.LOOKUP_TOKEN_OFFSET));
+        return LookupToken.readFrom(reply.peerFields(), PeerClaims.LOOKUP_TOKEN_OFFSET);
     }
 
     private byte[] decryptAnswer(int subject, TokenKind kind, long firstHalf, long secondHalf) throws IOException {

@@ -37,6 +37,10 @@ public record LookupToken(long firstHalf, long secondHalf) {
                 hasher.getOutputLong(0, 0) & LinkTokens.TOKEN_MASK, hasher.getOutputLong(0, 2) & LinkTokens.TOKEN_MASK);
     }
 
+    public static LookupToken readFrom(byte[] bytes, int offset) {
+        return new LookupToken(readFirstHalf(bytes, offset), readSecondHalf(bytes, offset));
+    }
+
     public static long readFirstHalf(byte[] bytes, int offset) {
         return (long) Blake3Lanes.LONG.get(bytes, offset) & LinkTokens.TOKEN_MASK;
     }

@@ -305,7 +305,8 @@ final class Phase {
                     tracker.traffic.name().startsWith(StrippedRoutes.UNDECIDABLE_PREFIX)
                             ? "leaks_proven_on_undecidable_routes"
                             : "leaks_proven",
-                    tracker.countProvenLeaks(hasShareGoals && condition == LoadCondition.STRIPPED ? Traffic.NORMAL_PASSING_SHARE : 0),
+                    tracker.countProvenLeaks(
+                            hasShareGoals && condition == LoadCondition.STRIPPED ? Traffic.NORMAL_PASSING_SHARE : 0),
                     Share::merge);
             shares.merge(
                     "routes_decided_in_two_round_trips_and_100_ms",

@@ -42,12 +42,14 @@ final class RestartScenario {
             double seconds = run.parameters.getDurationSeconds();
             UpdatePlan plan = ResetScenarios.planResets(run, rate * seconds);
             return () -> {
-                Phase cold = new Phase(run, "before " + name, List.of(new Traffic("resets", plan, Operation.ANNOUNCE, 0, seconds, 0)));
+                Phase cold = new Phase(
+                        run, "before " + name, List.of(new Traffic("resets", plan, Operation.ANNOUNCE, 0, seconds, 0)));
                 cold.hasShareGoals = false;
                 cold.run();
                 int commitCount = commitEpochs(run, COMMITTING_SHARES.getOrDefault(variant, 0.0));
                 restartHosts(run);
-                Phase warm = new Phase(run, "after " + name, List.of(Traffic.of("resets", plan, Operation.ANNOUNCE, seconds)));
+                Phase warm = new Phase(
+                        run, "after " + name, List.of(Traffic.of("resets", plan, Operation.ANNOUNCE, seconds)));
                 warm.requiresColdVerifiers = false;
                 warm.sums.put("new_epochs", (long) commitCount);
                 warm.run();
@@ -88,6 +90,7 @@ final class RestartScenario {
         lab.terminate(lab.getHosts().stream().map(HostSpec::name).toList());
         lab.startStoppedProcesses();
         lab.awaitAllReady(run.parameters.progress);
-        lab.awaitBundles(run.parameters.condition.isSealing() ? run.topology.getMemberCount() : 0, run.parameters.progress);
+        lab.awaitBundles(
+                run.parameters.condition.isSealing() ? run.topology.getMemberCount() : 0, run.parameters.progress);
     }
 }

@@ -9,6 +9,7 @@ import org.hopproof.core.policy.Policy;
 import org.hopproof.core.proof.LeafAddress;
 import org.hopproof.core.proof.TreeShape;
 import org.hopproof.core.sealed.LookupIdBatch;
+import org.hopproof.core.sealed.LookupToken;
 import org.hopproof.core.sealed.TokenKind;
 import org.hopproof.lab.cluster.LinkToken;
 import org.hopproof.lab.collusion.CollusionReport.BundleAnalysis;
@@ -23,6 +24,7 @@ final class BundleArchive {
     private static final int BLOCK_LENGTH = 16;
 
     private final Map<Integer, TreeMap<Integer, Entry>> entriesByProverAndEpoch = new HashMap<>();
+    private final Map<Integer, Map<Integer, LookupToken>> lookupTokensByProver = new HashMap<>();
 
     void addBundle(Bundle bundle, byte[] root) {
         entriesByProverAndEpoch
@@ -30,10 +32,16 @@ final class BundleArchive {
                 .put(bundle.getHeader().getEpoch(), new Entry(bundle, root));
     }
 
+    /** Adds the token from a live answer of {@code prover} about {@code provider}. */
+    void addLookupToken(int prover, int provider, LookupToken token) {
+        lookupTokensByProver.computeIfAbsent(prover, unused -> new HashMap<>()).put(provider, token);
+    }
+
     /** Tests exactly the links of {@code topology}, as a coalition that suspects all of them would. */
     BundleAnalysis analyzeBundles(Topology topology, LinkTokenSource tokens) {
         int bundleCount = 0;
         int foundWithTokenCount = 0;
+        int foundWithLookupTokenCount = 0;
         int foundWithoutTokenCount = 0;
         int repeatedBlockCount = 0;
         int revealingSizeCount = 0;
@@ -57,11 +65,27 @@ final class BundleArchive {
                             ? 1
                             : 0;
                     otherToken = token;
+                    for (Map.Entry<Integer, LookupToken> held : lookupTokensByProver
+                            .getOrDefault(policy.asn(), Map.of())
+                            .entrySet()) {
+                        boolean isOwn = held.getKey() == neighbor;
+                        boolean isFound = hasAnswer(entry, neighbor, TokenKind.LOOKUP, held.getValue());
+                        foundWithLookupTokenCount += isFound && isOwn ? 1 : 0;
+                        foundWithoutTokenCount +=
+                                (isFound && !isOwn) || hasAnswer(entry, neighbor, TokenKind.LINK, held.getValue())
+                                        ? 1
+                                        : 0;
+                    }
                 }
             }
         }
         return new BundleAnalysis(
-                bundleCount, foundWithTokenCount, foundWithoutTokenCount, repeatedBlockCount, revealingSizeCount);
+                bundleCount,
+                foundWithTokenCount,
+                foundWithLookupTokenCount,
+                foundWithoutTokenCount,
+                repeatedBlockCount,
+                revealingSizeCount);
     }
 
     /** Substitutes {@code guess} for either half of {@code token}, and for both. */
@@ -72,17 +96,26 @@ final class BundleArchive {
     }
 
     private boolean hasAnswer(Entry entry, int subject, long firstHalf, long secondHalf) {
-        ByteBuffer id = ByteBuffer.wrap(
-                deriveId(entry.bundle.getHeader().getProver(), subject, entry.root, firstHalf, secondHalf));
+        return hasAnswer(entry, subject, TokenKind.LINK, new LookupToken(firstHalf, secondHalf));
+    }
+
+    private boolean hasAnswer(Entry entry, int subject, TokenKind kind, LookupToken halves) {
+        ByteBuffer id = ByteBuffer.wrap(deriveId(
+                entry.bundle.getHeader().getProver(),
+                subject,
+                entry.root,
+                kind,
+                halves.firstHalf(),
+                halves.secondHalf()));
         return entry.bundle.findEntry(id.getLong(), id.getLong()) >= 0;
     }
 
     /** An id depends on no other value of the leaf's address. */
-    static byte[] deriveId(int prover, int subject, byte[] root, long firstHalf, long secondHalf) {
+    static byte[] deriveId(int prover, int subject, byte[] root, TokenKind kind, long firstHalf, long secondHalf) {
         LeafAddress address = new LeafAddress()
                 .setTree(prover, 0, TreeShape.UNRANKED, 1, root, 0)
                 .setSubject(subject, 0);
-        return LookupIdBatch.deriveId(address, TokenKind.LINK, firstHalf, secondHalf);
+        return LookupIdBatch.deriveId(address, kind, firstHalf, secondHalf);
     }
 
     /** Random blocks never repeat. Plaintext, a reused key stream, and ids or padding that outlast an epoch do. */

@@ -36,13 +36,15 @@ public record CollusionReport(
     public record BundleAnalysis(
             int bundleCount,
             int foundWithTokenCount,
+            int foundWithLookupTokenCount,
             int foundWithoutTokenCount,
             int repeatedBlockCount,
             int revealingSizeCount) {
         List<String> findViolations() {
             List<String> violations = new ArrayList<>();
-            if (foundWithTokenCount == 0) {
-                violations.add("no link token identified its sealed answer; the experiment is too weak");
+            if (foundWithTokenCount == 0 || foundWithLookupTokenCount == 0) {
+                violations.add(
+                        "no link token or no lookup token identified its sealed answer; the experiment is too weak");
             }
             if (foundWithoutTokenCount > 0) {
                 violations.add("G1: " + foundWithoutTokenCount + " sealed answers were found without their token");

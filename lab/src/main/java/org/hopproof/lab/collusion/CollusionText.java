@@ -66,10 +66,17 @@ public final class CollusionText {
         CollusionReport.BundleAnalysis bundles = report.bundles();
         addTable(
                 "A relay's archive of every bundle, with three epochs of the largest networks",
-                List.of("bundles", "found with the token", "found without", "repeated blocks", "revealing sizes"),
+                List.of(
+                        "bundles",
+                        "found with the link token",
+                        "with the lookup token",
+                        "found without",
+                        "repeated blocks",
+                        "revealing sizes"),
                 Stream.of(List.of(
                         bundles.bundleCount(),
                         bundles.foundWithTokenCount(),
+                        bundles.foundWithLookupTokenCount(),
                         bundles.foundWithoutTokenCount(),
                         bundles.repeatedBlockCount(),
                         bundles.revealingSizeCount())));

@@ -6,6 +6,8 @@ import java.util.List;
 import java.util.Random;
 import org.hopproof.core.crypto.Sha256;
 import org.hopproof.core.policy.Policy;
+import org.hopproof.core.sealed.LookupToken;
+import org.hopproof.core.sealed.TokenKind;
 import org.hopproof.lab.cluster.LinkToken;
 import org.hopproof.lab.topology.Topology;
 import org.hopproof.log.directory.SigningKey;
@@ -40,6 +42,17 @@ class BundleArchiveTest {
     }
 
     @Test
+    void lookupTokenThatFindsALinkEntryIsReported() {
+        addBundle(1, TOKEN.secondHalf(), true, 4);
+        archive.addLookupToken(1, 3, new LookupToken(TOKEN.firstHalf(), TOKEN.secondHalf()));
+
+        assertThat(archive.analyzeBundles(TOPOLOGY, (asn, neighborAsn) -> TOKEN).findViolations())
+                .singleElement()
+                .asString()
+                .contains("without their token");
+    }
+
+    @Test
     void emptyArchiveIsReported() {
         assertThat(archive.analyzeBundles(TOPOLOGY, (asn, neighborAsn) -> TOKEN).findViolations())
                 .hasSize(1);
@@ -47,13 +60,16 @@ class BundleArchiveTest {
 
     private void addBundle(int epoch, long secondHalf, boolean isEncrypted, int entryCount) {
         byte[] root = Sha256.hash(new byte[] {(byte) epoch});
-        byte[] id = BundleArchive.deriveId(1, 2, root, TOKEN.firstHalf(), secondHalf);
+        byte[] id = BundleArchive.deriveId(1, 2, root, TokenKind.LINK, TOKEN.firstHalf(), secondHalf);
         byte[] answer = new byte[64];
         if (isEncrypted) {
             new Random(epoch).nextBytes(answer);
         }
         BundleWriter writer = new BundleWriter(1, epoch, root, answer.length, entryCount);
         writer.addEntry(id, 0, answer, 0);
+        new Random(-epoch).nextBytes(answer);
+        writer.addEntry(BundleArchive.deriveId(1, 2, root, TokenKind.LOOKUP, 33, 44), 0, answer, 0);
+        archive.addLookupToken(1, 2, new LookupToken(33, 44));
         SigningKey key = SigningKey.generate();
         archive.addBundle(writer.buildBundle(root, key, key.getPublicKey()), root);
     }

@@ -34,14 +34,16 @@ class MirrorFileTest {
     void onlyTheSameFederationLoadsIt() {
         assertThat(new MirrorFile(path, log.getFederation()).loadDirectory().getHead())
                 .isEqualTo(log.getDirectory().getHead());
-        assertThat(new MirrorFile(path, new InMemoryLog().getFederation()).loadDirectory()).isNull();
+        assertThat(new MirrorFile(path, new InMemoryLog().getFederation()).loadDirectory())
+                .isNull();
     }
 
     @Test
     void noViewShowsItBeforeASync() {
         log.setAvailable(false);
         try (LogMirror mirror = resumeMirror()) {
-            assertThat(mirror.syncNow().handle((view, failure) -> failure).join()).isNotNull();
+            assertThat(mirror.syncNow().handle((view, failure) -> failure).join())
+                    .isNotNull();
             assertThat(mirror.getView().directory().getSize()).isZero();
 
             log.setAvailable(true);

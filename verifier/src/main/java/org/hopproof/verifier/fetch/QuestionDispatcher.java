@@ -174,7 +174,8 @@ public final class QuestionDispatcher {
         return sendQuestion(querier, end, NO_TOKENS, 0, querier.getCache().getTokenHash(end), true);
     }
 
-    private Reason sendQuestion(Querier querier, int end, long[] tokens, int tokenCount, int tokenHash, boolean isRefresh) {
+    private Reason sendQuestion(
+            Querier querier, int end, long[] tokens, int tokenCount, int tokenHash, boolean isRefresh) {
         Directory directory = log.getDirectory();
         AnswerCache cache = querier.getCache();
         describeQuestion(question, querier, end, directory);
