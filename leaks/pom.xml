@@ -39,6 +39,10 @@
       <artifactId>sqlite-jdbc</artifactId>
     </dependency>
     <dependency>
+      <groupId>com.google.protobuf</groupId>
+      <artifactId>protobuf-javalite</artifactId>
+    </dependency>
+    <dependency>
       <groupId>org.hopproof</groupId>
       <artifactId>hopproof-net</artifactId>
       <version>${project.version}</version>

@@ -154,6 +154,14 @@ groups:
           summary: "A BMP session of {{ $labels.instance }} has carried no route that can be verified"
           description: The node reports none of that router's leaks. "hopproof status" names the router and what it sends.
 
+      - alert: HopproofLeakReported
+        expr: hopproof_leak_reports > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "Other members report leaks that concern a network on {{ $labels.instance }}"
+          description: Its routes may be leaked, or its policy may omit a provider. "hopproof status" says what to do.
+
       - alert: HopproofCacheFailed
         expr: hopproof_cache_failed == 1
         for: 2m

@@ -46,7 +46,7 @@ class LeakCommandsTest {
         LabOptions options = LabOptions.createLightweight();
         options.replicaCount = 1;
         options.hostConfigurer = (host, config) -> config.leaks =
-                new LeakSettings("http://127.0.0.1:" + receiver.getAddress().getPort(), 1, null);
+                new LeakSettings("http://127.0.0.1:" + receiver.getAddress().getPort(), 1, null, false);
         List<Policy> members = List.of(
                 new Policy(1, NONE, NONE, new int[] {3}),
                 new Policy(2, NONE, NONE, new int[] {3, 9}),

@@ -3,6 +3,7 @@ package org.hopproof.leaks;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.HashMap;
@@ -20,6 +21,9 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.hopproof.core.path.Update;
+import org.hopproof.leaks.report.HostContext;
+import org.hopproof.leaks.report.ReportDigests;
+import org.hopproof.leaks.report.ReportExchange;
 import org.hopproof.net.Clock;
 import org.hopproof.net.HttpUrls;
 import org.hopproof.net.TaskGuard;
@@ -45,6 +49,7 @@ public final class LeakTracker implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(LeakTracker.class);
     private static final int POLL_MILLIS = 50;
     private static final int SAVE_MILLIS = 1000;
+    private static final int REPORT_MILLIS = 1000;
 
     /** Each request for omitted reports makes the verifiers evaluate up to this many paths. */
     private static final int MAX_REINDEX_COUNT = 16_384;
@@ -95,6 +100,7 @@ public final class LeakTracker implements AutoCloseable {
     /** Returns the node that fetches the evidence of an incident, or null if none is saved. */
     private volatile Function<Incident, @Nullable Node> evidenceSources = incident -> null;
 
+    private volatile @Nullable ReportExchange reports;
     private @Nullable IncidentStore store;
     private boolean isSliceScheduled;
     private volatile long startedIncidentCount;
@@ -123,7 +129,33 @@ public final class LeakTracker implements AutoCloseable {
             node.getWatchedTable().setHoldDuration(Duration.ofSeconds(settings.rejectionHoldSeconds()));
             node.getWatchedTable().addListener(tracker.createListener(node.getAsn()));
         }
+        tracker.startReports(host, settings.sendReports());
         return tracker;
+    }
+
+    private void startReports(Host host, boolean isSending) {
+        ReportExchange exchange = new ReportExchange(new HostContext(host), clock, new SecureRandom());
+        Accuser accuser = new Accuser(exchange, clock);
+        ReportDigests digests = new ReportDigests(exchange, clock);
+        reports = exchange;
+        host.getNotices().setHandler(exchange::receiveNotice);
+        Runnable round = () -> {
+            exchange.removeExpiredNotices();
+            if (isSending) {
+                accuser.sendAccusations(incidents.getUnclosedIncidents());
+                exchange.forwardAccusations();
+            }
+            if (webhook != null) {
+                webhook.enqueueDigests(digests.takeDueBodies());
+            }
+        };
+        executor.scheduleWithFixedDelay(
+                TaskGuard.guardTask(round), REPORT_MILLIS, REPORT_MILLIS, TimeUnit.MILLISECONDS);
+    }
+
+    /** Returns other members' reports. Only a tracker from {@link #start} has them. */
+    public ReportExchange getReports() {
+        return Objects.requireNonNull(reports);
     }
 
     /** An unreadable history does not stop the node; {@link #getStatus} reports it. */

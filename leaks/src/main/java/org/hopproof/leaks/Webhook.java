@@ -9,16 +9,20 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.net.URI;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.Date;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import javax.net.ssl.SSLHandshakeException;
 import org.apache.hc.client5.http.classic.methods.HttpPost;
@@ -43,6 +47,7 @@ final class Webhook {
 
     private static final Logger LOG = LoggerFactory.getLogger(Webhook.class);
     private static final ThreadFactory THREADS = new DefaultThreadFactory("webhook", true);
+    private static final int MAX_DIGEST_COUNT = 1000;
     private static final Duration TIMEOUT = Duration.ofSeconds(10);
     private static final Duration MAX_RETRY_AFTER = Duration.ofHours(1);
     private static final Set<Integer> RETRYABLE_CLIENT_STATUSES = Set.of(408, 429);
@@ -50,11 +55,18 @@ final class Webhook {
     /** @param retryAfterMillis 0 if the receiver asked for no delay */
     private record Failure(String message, boolean isRetryable, long retryAfterMillis) {}
 
+    /** @param completion follows the last attempt, and returns whether the message was still due */
+    private record Delivery(Supplier<ObjectNode> body, BooleanSupplier completion) {}
+
     private final URI url;
     private final ScheduledExecutorService executor;
     private final Duration firstRetryDelay;
     private final Consumer<Incident> changeListener;
     private final Set<Notification> queue = new LinkedHashSet<>();
+
+    /** At most one for each network in ten minutes arrives. They wait for the incidents, and do not survive a restart. */
+    private final Queue<ObjectNode> digests = new ArrayDeque<>();
+
     private boolean isSending;
     private volatile long failureCount;
     private volatile @Nullable String lastError;
@@ -81,15 +93,27 @@ final class Webhook {
         }
     }
 
+    void enqueueDigests(List<ObjectNode> bodies) {
+        bodies.stream().limit(MAX_DIGEST_COUNT - digests.size()).forEach(digests::add);
+        sendNext();
+    }
+
     private void sendNext() {
-        if (!isSending && !queue.isEmpty()) {
-            isSending = true;
-            sendAttempt(queue.iterator().next(), 1);
+        if (isSending) {
+            return;
+        }
+        isSending = !queue.isEmpty() || !digests.isEmpty();
+        if (!queue.isEmpty()) {
+            Notification notification = queue.iterator().next();
+            sendAttempt(new Delivery(() -> createBody(notification), () -> finishNotification(notification)), 1);
+        } else if (!digests.isEmpty()) {
+            ObjectNode body = digests.remove();
+            sendAttempt(new Delivery(() -> body, () -> true), 1);
         }
     }
 
-    private void sendAttempt(Notification notification, int attemptNumber) {
-        ObjectNode body = createBody(notification);
+    private void sendAttempt(Delivery delivery, int attemptNumber) {
+        ObjectNode body = delivery.body().get();
         HttpPost request = new HttpPost(url);
         request.setHeader("Idempotency-Key", body.path("key").asText());
         request.setEntity(new ByteArrayEntity(body.toString().getBytes(UTF_8), ContentType.create("application/json")));
@@ -103,7 +127,7 @@ final class Webhook {
                     return describeError(
                             error instanceof CompletionException ? requireNonNull(error.getCause()) : error);
                 })
-                .thenAcceptAsync(failure -> finishAttempt(notification, attemptNumber, failure), executor);
+                .thenAcceptAsync(failure -> finishAttempt(delivery, attemptNumber, failure), executor);
     }
 
     private static @Nullable Failure sendRequest(HttpPost request) {
@@ -148,12 +172,12 @@ final class Webhook {
     }
 
     @SuppressWarnings("NonAtomicVolatileUpdate")
-    private void finishAttempt(Notification notification, int attemptNumber, @Nullable Failure failure) {
+    private void finishAttempt(Delivery delivery, int attemptNumber, @Nullable Failure failure) {
         String error = failure == null ? null : failure.message();
         lastError = error;
         if (failure != null && failure.isRetryable() && attemptNumber < MAX_ATTEMPT_COUNT) {
             executor.schedule(
-                    () -> sendAttempt(notification, attemptNumber + 1),
+                    () -> sendAttempt(delivery, attemptNumber + 1),
                     failure.retryAfterMillis() > 0
                             ? failure.retryAfterMillis()
                             : firstRetryDelay.toMillis() << (attemptNumber - 1),
@@ -161,17 +185,26 @@ final class Webhook {
             return;
         }
         isSending = false;
-        if (queue.remove(notification)) {
-            Incident incident = notification.incident();
-            if (error != null) {
-                failureCount++;
-                LOG.warn("The webhook failed {} times for incident {}: {}", attemptNumber, incident.id, error);
-            }
-            incident.isStartNotificationDue = false;
-            incident.isEndNotificationDue &= notification.event() != Notification.Event.INCIDENT_ENDED;
-            changeListener.accept(incident);
+        if (delivery.completion().getAsBoolean() && error != null) {
+            failureCount++;
+            LOG.warn(
+                    "The webhook failed {} times for {}: {}",
+                    attemptNumber,
+                    delivery.body().get().path("key").asText(),
+                    error);
         }
         sendNext();
+    }
+
+    private boolean finishNotification(Notification notification) {
+        if (!queue.remove(notification)) {
+            return false;
+        }
+        Incident incident = notification.incident();
+        incident.isStartNotificationDue = false;
+        incident.isEndNotificationDue &= notification.event() != Notification.Event.INCIDENT_ENDED;
+        changeListener.accept(incident);
+        return true;
     }
 
     private static String describeEvent(Notification notification) {

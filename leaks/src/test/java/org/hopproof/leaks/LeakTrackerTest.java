@@ -112,7 +112,7 @@ class LeakTrackerTest {
         String url = hasWebhook ? "http://127.0.0.1:" + receiver.getAddress().getPort() + "/hook" : null;
         LeakTracker.Limits limits = new LeakTracker.Limits(maxBytes, heap, Duration.ofMillis(2));
         tracker = new LeakTracker(
-                new LeakSettings(url, 60, null),
+                new LeakSettings(url, 60, null, null),
                 List.of(VERIFIER),
                 directory,
                 clock,

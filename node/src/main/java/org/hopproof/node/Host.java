@@ -19,6 +19,7 @@ import org.hopproof.net.Identity;
 import org.hopproof.net.Transport;
 import org.hopproof.prover.ProverGroup;
 import org.hopproof.transport.HostTransport;
+import org.hopproof.transport.NoticeChannel;
 import org.hopproof.transport.TransportStatus;
 import org.hopproof.verifier.NetworkVerifier;
 import org.hopproof.verifier.SavedLinks;
@@ -159,6 +160,10 @@ public final class Host implements Closeable {
 
     public ProverGroup getProvers() {
         return provers;
+    }
+
+    public NoticeChannel getNotices() {
+        return hostTransport.getEndpoint().getNotices();
     }
 
     public TransportStatus getTransportStatus() {

@@ -22,6 +22,7 @@ import org.hopproof.transport.TransportStatus.RelayStatus;
 public final class Endpoint implements QuestionSender.Factory, SealedAnswerSource.Factory, AutoCloseable {
     final PeerTable peers;
     private final List<EndpointLoop> loops = new ArrayList<>();
+    private final NoticeChannel notices;
     private final LongAdder rejectedCount = new LongAdder();
     private volatile boolean isWarmingUp;
     private volatile QuestionHandler handler =
@@ -35,12 +36,13 @@ public final class Endpoint implements QuestionSender.Factory, SealedAnswerSourc
             Supplier<Directory> directorySupplier,
             QueueBudget budget) {
         peers = new PeerTable(directorySupplier, identity.getFingerprint());
+        notices = new NoticeChannel(peers, () -> loops.get(0));
         SslContext tls = PinnedTls.createClientContext(
                 identity, key -> directorySupplier.get().findRelayIndex(key) >= 0);
         RelayLinks.Context context = new RelayLinks.Context(transport, tls, peers, budget, eventLoops.size());
         for (EventLoop eventLoop : eventLoops) {
             loops.add(new EndpointLoop(
-                    context, eventLoop, loops.size(), () -> handler, () -> isWarmingUp, rejectedCount));
+                    context, eventLoop, loops.size(), () -> handler, () -> isWarmingUp, notices, rejectedCount));
         }
     }
 
@@ -106,6 +108,10 @@ public final class Endpoint implements QuestionSender.Factory, SealedAnswerSourc
                 .filter(candidate -> candidate.eventLoop.equals(eventLoop))
                 .findFirst()
                 .orElseThrow(() -> new IllegalArgumentException("eventLoop is not one of this endpoint's"));
+    }
+
+    public NoticeChannel getNotices() {
+        return notices;
     }
 
     public BundlePublisher getBundlePublisher() {

@@ -38,6 +38,7 @@ final class EndpointLoop implements RelayLinks.LinkListener {
     static final int WORK_PER_PASS = 1024;
 
     private static final int WORK_PER_MESSAGE = 2;
+    private static final int WORK_PER_NOTICE = 16;
     private static final int BYTES_PER_WORK = 4096;
 
     final EventLoop eventLoop;
@@ -59,6 +60,7 @@ final class EndpointLoop implements RelayLinks.LinkListener {
 
     final Transport transport;
     private final PeerTable peers;
+    private final NoticeChannel notices;
     private final FairQueue deferred;
     private final SessionAcceptor acceptor;
     private final LongAdder rejectedCount;
@@ -82,9 +84,11 @@ final class EndpointLoop implements RelayLinks.LinkListener {
             int slot,
             Supplier<QuestionHandler> handlerSupplier,
             BooleanSupplier warmUpState,
+            NoticeChannel notices,
             LongAdder rejectedCount) {
         this.eventLoop = eventLoop;
         this.slot = slot;
+        this.notices = notices;
         this.rejectedCount = rejectedCount;
         transport = context.transport();
         peers = context.peers();
@@ -316,7 +320,9 @@ final class EndpointLoop implements RelayLinks.LinkListener {
             if (frame.getByte(Frames.TYPE) != Frames.QUESTIONS) {
                 return sender.receiveReplies(peer, frame, length, nowMillis);
             }
-            work = receiver.receiveQuestions(peer, frame, length);
+            work = notices.receiveNotice(peer, buffers.codec.plaintext, length)
+                    ? WORK_PER_NOTICE
+                    : receiver.receiveQuestions(peer, frame, length);
         } catch (RuntimeException e) {
             // The link carries the messages of all hosts, so the content of one must not close it.
             rejectedCount.increment();

@@ -18,13 +18,33 @@ public final class IncidentsCommand implements Callable<Integer> {
     @Option(names = "--state", paramLabel = "STATE", description = "open or ended (default: both).")
     private @Nullable String state;
 
+    @Option(names = "--reports", description = "Lists what other members report about this network instead.")
+    private boolean listsReports;
+
     @Override
     public Integer call() throws IOException {
+        if (listsReports) {
+            filter.printEntries(
+                    "reports?" + LeakFilterOptions.formatParameter("state", state),
+                    "reports",
+                    IncidentsCommand::formatReport);
+            return ExitCode.OK;
+        }
         filter.printEntries(
                 "incidents?limit=1000" + LeakFilterOptions.formatParameter("state", state),
                 "incidents",
                 IncidentsCommand::formatIncident);
         return ExitCode.OK;
+    }
+
+    private static String formatReport(JsonNode report) {
+        return "report of AS%s since %s: AS%s leaks %s; this network is the %s"
+                .formatted(
+                        report.path("sender"),
+                        report.path("since").asText(),
+                        report.path("accused"),
+                        report.path("prefix").asText("a route"),
+                        report.path("kind").asText());
     }
 
     private static String formatIncident(JsonNode incident) {

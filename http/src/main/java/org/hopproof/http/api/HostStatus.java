@@ -31,6 +31,7 @@ import org.jspecify.annotations.Nullable;
  * @param networkStates the number of networks in each prover state
  * @param budgetStates the number of networks in each budget state
  * @param cacheFailed whether the data directory lacks a record that is in effect
+ * @param leakReportCount the present reports of other members
  */
 public record HostStatus(
         boolean ready,
@@ -45,6 +46,7 @@ public record HostStatus(
         Map<String, Integer> budgetStates,
         TransportStatus transport,
         boolean cacheFailed,
+        int leakReportCount,
         RouterSummary routers,
         AspaStatus aspa,
         LeakStatus leaks,
@@ -96,6 +98,7 @@ public record HostStatus(
                 labelCounts(BudgetReport.Status.values(), host.getProvers().countBudgetsByStatus()),
                 transport,
                 cacheFailure.isPresent(),
+                services.leaks().getReports().getReportCount(),
                 RouterSummary.read(host, services.routers().get()),
                 aspa,
                 leaks,

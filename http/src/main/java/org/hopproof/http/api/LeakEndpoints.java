@@ -4,6 +4,7 @@ import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.hopproof.core.BadInputException;
 import org.hopproof.leaks.IncidentPage;
@@ -13,6 +14,7 @@ import org.hopproof.leaks.LeakQuery;
 import org.hopproof.leaks.LeakTracker;
 import org.hopproof.leaks.Prefix;
 import org.hopproof.leaks.RoutePage;
+import org.hopproof.leaks.report.LeakReport;
 import org.hopproof.node.Node;
 import org.hopproof.prover.store.Access;
 import org.hopproof.router.enforcement.Enforcement;
@@ -37,6 +39,7 @@ final class LeakEndpoints {
         dispatcher.addEndpoint(new Endpoint(HttpMethod.GET, "leaks", Access.ROUTER, this::listRoutes));
         dispatcher.addEndpoint(new Endpoint(HttpMethod.GET, "incidents", Access.ROUTER, this::listIncidents));
         dispatcher.addEndpoint(new Endpoint(HttpMethod.GET, "incidents/evidence", Access.ROUTER, this::getEvidence));
+        dispatcher.addEndpoint(new Endpoint(HttpMethod.GET, "reports", Access.OPERATOR, this::listReports));
         dispatcher.addOperation(HttpMethod.GET, "events", Access.ROUTER, this::openEvents);
     }
 
@@ -54,6 +57,13 @@ final class LeakEndpoints {
                 request.getNode().getAsn(),
                 parseQuery(request.getQuery(), MAX_INCIDENT_LIMIT),
                 request.getQuery().getFlag("open_first"));
+    }
+
+    /** A report's sender may be a neighbor, so only the operator reads them. */
+    private Map<String, List<LeakReport>> listReports(ApiRequest request) {
+        request.getQuery().checkNames(ApiRequest.ALLOW_OUTDATED);
+        return Map.of(
+                "reports", tracker.getReports().listReports(request.getNode().getAsn()));
     }
 
     private ApiResponse getEvidence(ApiRequest request) throws IOException {

@@ -78,6 +78,7 @@ final class Metrics {
                 "cache_failed",
                 "1 if the records cannot be saved to the data directory.",
                 status.cacheFailed() ? 1 : 0);
+        series.addGauge("leak_reports", "Present reports of other members about leaks.", status.leakReportCount());
         series.addGauge("heap_used_bytes", "JVM heap in use.", runtime.totalMemory() - runtime.freeMemory());
         series.addGauge("heap_max_bytes", "JVM heap limit.", runtime.maxMemory());
         series.addCounter(

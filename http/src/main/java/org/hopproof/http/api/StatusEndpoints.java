@@ -142,6 +142,9 @@ record StatusEndpoints(
                 .toList();
         List<String> warnings = findRouterWarnings(request, routers);
         warnings.addAll(policyWarnings);
+        if (isConfirmedOperator(request)) {
+            warnings.addAll(services.leaks().getReports().describeReports(node.getAsn()));
+        }
         blockedHops.stream()
                 .limit(MAX_NAMED_NEIGHBOR_COUNT)
                 .forEach(hop -> warnings.add(

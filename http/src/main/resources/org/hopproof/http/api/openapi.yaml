@@ -211,6 +211,31 @@ paths:
                   incidents: {type: array, items: {$ref: "#/components/schemas/Incident"}}
                   next_cursor: {type: string, nullable: true}
         default: {$ref: "#/components/responses/Error"}
+  /v1/networks/{asn}/reports:
+    parameters: [$ref: "#/components/parameters/Asn"]
+    get:
+      operationId: listReports
+      summary: What other members claim about leaks that concern this network (operator)
+      parameters: [$ref: "#/components/parameters/AllowOutdated"]
+      responses:
+        "200":
+          description: The present reports, oldest first
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  reports:
+                    type: array
+                    items:
+                      type: object
+                      properties:
+                        kind: {type: string, enum: [accused, neighbor, origin], description: What this network is to the leak}
+                        sender: {$ref: "#/components/schemas/Asn"}
+                        accused: {$ref: "#/components/schemas/Asn"}
+                        prefix: {type: string, nullable: true}
+                        since: {type: string, format: date-time}
+        default: {$ref: "#/components/responses/Error"}
   /v1/networks/{asn}/events:
     parameters: [$ref: "#/components/parameters/Asn"]
     get:
@@ -1058,6 +1083,7 @@ components:
             host_count: {type: integer}
             unreachable_network_count: {type: integer}
             rejected_message_count: {type: integer, format: int64}
+        leak_report_count: {type: integer, description: The present reports of other members}
         cache_failed: {type: boolean, description: Whether the data directory lacks a record that is in effect}
         routers: {$ref: "#/components/schemas/Counts"}
         aspa:

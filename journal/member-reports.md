@@ -1,0 +1,41 @@
+# Reports between members
+
+A model designed and wrote this. Its argument about privacy has had no independent check.
+
+## Problem
+
+A network that mistypes its provider loses its routes at other members within seconds, while its own node says `ready`. The victim of a leak and the leaker see nothing either.
+The plan was that every verifier that proves a leak tells the origin, the accused and each network whose answer decided it, under its own name.
+
+## Why the plan was not built
+
+**The sender's name is itself a link.** Members drop leaks, so those that prove one are the first members after it. Let A be a customer of N:
+
+1. A omits N from its own policy, and announces a prefix to N.
+2. N passes it to all its peers and providers. For each of them it is a proven leak by N.
+3. Each reports to A, the origin. A now has the list of N's member peers and providers, without a token or a charge.
+
+That breaks G2 and G3, whatever the report's body omits. Verifiers further away are no safer: if N is no member, or only reports, the senders are the neighbors of the last network that passed the route on.
+
+| Design | Fault |
+|---|---|
+| Every verifier tells everybody, by name | The enumeration above |
+| The same without a name | The transport authenticates hosts, and anonymous reports cannot be limited fairly |
+| Pass the report back along the path, hop by hop | If a member forwards only between its neighbors, two colluders test a guessed link by whether the report arrives. If it forwards everything, anybody can send forged reports under honest names |
+| The same, with each hop's link token as proof | Sound, but half of all routes lose their tokens, and a mistyped provider has none |
+| **The verifier tells only its neighbor, if that is the accused. The accused forwards once, under its own name** | Chosen |
+
+In the chosen design the first message crosses a link that both ends know. The accused checks only its own link to the accuser, and sends to the ASNs that the accuser names without looking at its policy, so
+no link is tested. A forwarded report accuses only its sender, so a stranger can frame nobody. A peer or provider can make the accused send a false report about itself.
+
+The accused also merges: a victim gets one message in 10 s from each accused host, however many verifiers see the leak. `ReportExchangeTest` has 9,989 accusers. So no sampling is needed.
+
+A customer's accusation is shown but not forwarded. A verifier that omits its own provider sees that provider's whole table as a leak, and every origin would get a false alarm.
+
+## What it does not give
+
+- No report if the accused or its next neighbor is no member, and none to the victim if the leaker suppresses it. With few members that is most leaks. A verifier that accepts being named, such as a route collector,
+  could report directly; that needs sampling, and is not built.
+- No count such as "3 members reject your routes": it would be the number of the accused's peers and providers.
+- A leak of a full table reaches 32 origins for each accuser and 10 s, and the accused forwards 128 a second. Most victims of such a leak hear late or never.
+- Nothing was measured at scale. A round takes at most 64 incidents and scans 512 routes of each, on the leak tracker's thread.
