@@ -191,13 +191,14 @@ public final class LargeRouterBench {
                 sessions.add(connect(table, sessionSize, (double) load.routesPerSecond / load.sessionCount));
             }
             Session small = connect(smallTable, smallTable.verdicts.length, SMALL_ROUTER_RATE);
-            Session valid = connect(incident, leakSize, UNLIMITED_RATE);
-            Feed leakFeed = new Feed(valid.feed.channel, incident.encoded, leakSize, 2 * leakSize, UNLIMITED_RATE);
             LeakEvents events = new LeakEvents();
             events.start(client);
             long startNanos = runPhase("tables", sessions, List.of(small));
             long loadedBytes = readResidentBytes();
             events.stop();
+            // Only now, since these sessions send no KEEPALIVE.
+            Session valid = connect(incident, leakSize, UNLIMITED_RATE);
+            Feed leakFeed = new Feed(valid.feed.channel, incident.encoded, leakSize, 2 * leakSize, UNLIMITED_RATE);
             runPhase("valid", List.of(valid), List.of());
             runPhase("leak", List.of(new Session(valid.address, incident, leakFeed)), List.of());
 
