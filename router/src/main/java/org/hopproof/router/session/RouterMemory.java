@@ -5,13 +5,13 @@ import org.hopproof.verifier.cache.HeapBudget;
 
 /** The bound on the memory that all BGP and BMP connections of a host hold together. Thread-safe. */
 public final class RouterMemory {
-    private static final double HEAP_SHARE = 0.45;
+    private static final double HEAP_SHARE = 0.5;
 
     /** The bound on the attributes, which are outside the heap, as a multiple of {@link #limitBytes}. */
-    private static final double ATTRIBUTE_SHARE = 1.25;
+    private static final double ATTRIBUTE_SHARE = 1.1;
 
     /** The bound on all {@link RefusedRoutes}, as a share of {@link #limitBytes} and in addition to it. */
-    private static final double REFUSED_ROUTE_SHARE = 0.07;
+    private static final double REFUSED_ROUTE_SHARE = 0.0625;
 
     private final long limitBytes;
     private final HeapBudget heap;
