@@ -183,8 +183,7 @@ public final class LogMirror implements AutoCloseable {
         long sendMillis = clock.getWallMillis();
         RegisterSync sync;
         try {
-            // A host has no link to a relay before its first view.
-            sync = sendSync(known, batch.isEmpty() && savedDirectory == null).get();
+            sync = sendSync(known, batch.isEmpty()).get();
         } catch (ExecutionException e) {
             handleFailure(e.getCause() == null ? e : e.getCause(), batch);
             return;
