@@ -48,8 +48,8 @@ final class RelayAttempt {
     /** With {@code isOutage}, the relay has only reported that the replicas are unavailable or busy. */
     record Failure(String message, boolean isOutage) implements Outcome {}
 
-    /** A replica's read barrier gives up after 2 s. */
-    private static final long CALL_TIMEOUT_MILLIS = 3000;
+    /** A relay waits up to 2 s for a replica. */
+    static final long CALL_TIMEOUT_MILLIS = 3000;
 
     private static final long CHUNK_TIMEOUT_MILLIS = 10_000;
     private static final long MAX_SNAPSHOT_BYTES_PER_ROW = 512;

@@ -33,6 +33,9 @@ import org.slf4j.LoggerFactory;
  *   2. the replicas directly, if that is due;
  *   3. the other relays.
  *
+ * The first round ends early if the usual relay reports an outage. That is mostly an election, and all hosts would otherwise
+ * connect to their second relay.
+ *
  * Direct reads are due at once if a relay is at fault. If all relays report that the replicas are unavailable, every host
  * probably hears the same, and their handshakes would delay the log's return. The first direct read then waits for a random
  * part of a window that grows with the federation. A host without a directory always waits, since it would fetch a whole snapshot
@@ -141,6 +144,8 @@ public final class RelayedReader {
         private final List<HostRecord> relays;
         private final int hostCount;
         private final Deque<Runnable> steps = new ArrayDeque<>();
+        private int roundCount;
+        private long roundStartMillis;
         private int outageReportCount;
         private String lastFailure = "";
 
@@ -160,6 +165,8 @@ public final class RelayedReader {
 
         private void startRound() {
             long nowMillis = getNowMillis();
+            roundCount++;
+            roundStartMillis = nowMillis;
             outageReportCount = 0;
             relays.stream()
                     .filter(relay -> getBackoff(relay).isDue(nowMillis))
@@ -177,7 +184,8 @@ public final class RelayedReader {
             } else if (getNowMillis() - startMillis >= TIMEOUT_MILLIS) {
                 result.completeExceptionally(new IOException("the log is unavailable; " + lastFailure));
             } else {
-                ports.scheduleTask(LogMirror.getIntervalMillis(hostCount) / 2, this::startRound);
+                long dueMillis = roundStartMillis + LogMirror.getIntervalMillis(hostCount) / 2;
+                ports.scheduleTask(Math.max(0, dueMillis - getNowMillis()), this::startRound);
             }
         }
 
@@ -201,6 +209,11 @@ public final class RelayedReader {
                 lastFailure = "relay " + relay.address() + ": " + failure.message();
                 if (failure.isOutage()) {
                     outageReportCount++;
+                    if (roundCount == 1
+                            && relay.equals(lastRelay)
+                            && getNowMillis() - startMillis < RelayAttempt.CALL_TIMEOUT_MILLIS) {
+                        steps.clear();
+                    }
                 } else {
                     blameRelay(relay);
                 }

@@ -83,7 +83,10 @@ public final class RpcClient implements AutoCloseable {
         return this;
     }
 
-    /** Sends {@code tlsServerName}, limits the responses, and does not call the server a replica. Set it before the first call. */
+    /**
+     * Sends {@code tlsServerName} and limits the responses. Such a server could send progress frames without end, so calls have
+     * no timeout here, and the caller needs its own. Set it before the first call.
+     */
     public RpcClient setUntrustedServer(String tlsServerName, int maxLength) {
         serverName = tlsServerName;
         maxResponseLength = maxLength;
@@ -149,7 +152,7 @@ public final class RpcClient implements AutoCloseable {
     }
 
     private void scheduleCheck() {
-        if (!isCheckScheduled && !calls.isEmpty()) {
+        if (!isCheckScheduled && !calls.isEmpty() && serverName == null) {
             isCheckScheduled = true;
             eventLoop.schedule(this::checkSilence, CHECK_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
         }
@@ -279,7 +282,7 @@ public final class RpcClient implements AutoCloseable {
             failConnection(
                     channel,
                     RpcException.createUnavailable("the connection was closed"
-                            + (hasResponse
+                            + (hasResponse || serverName != null
                                     ? ""
                                     : " before any response; if it runs a release before 0.5.0, upgrade it")));
         }

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.hopproof.core.BadInputException;
 import org.hopproof.log.client.LogMirror;
 import org.hopproof.log.head.Heads;
@@ -19,7 +20,7 @@ import org.hopproof.net.rpc.RpcException;
 import org.jspecify.annotations.Nullable;
 
 /*
- *                  a batch fails
+ *            a batch fails or is late
  *   AVAILABLE  ------------------->  FAILED      refuses at once, so that no host waits for a hung replica;
  *              <-------------------              a refusal sends an empty batch, if none is in flight
  *                  a batch succeeds
@@ -29,7 +30,7 @@ final class ReplicaQueue {
     /** {@code height} is that of the head in the sealed reply. */
     record Reply(ByteString sealedReply, long height) {}
 
-    private record Read(HeadProto.HeadBatch.Read message, CompletableFuture<Reply> reply) {}
+    private record Read(HeadProto.HeadBatch.Read message, CompletableFuture<Reply> reply, long arrivalMillis) {}
 
     private record KeyRequest(byte[] hostPublicKey, CompletableFuture<byte[]> sealedKey) {}
 
@@ -42,6 +43,9 @@ final class ReplicaQueue {
 
     /** A read waits at most this part of the interval between a host's syncs. */
     private static final int BATCHES_PER_INTERVAL = 100;
+
+    /** Below a host's timeout. A host that blamed this relay for a slow replica would reconnect, and so would all others. */
+    private static final long REPLY_TIMEOUT_MILLIS = 2000;
 
     private static final long PROBE_INTERVAL_MILLIS = 100;
 
@@ -76,7 +80,7 @@ final class ReplicaQueue {
 
     CompletableFuture<Reply> readHead(HeadProto.HeadBatch.Read message) throws RpcException {
         requireCapacity(waitingReads.size() < MAX_WAITING_READ_COUNT);
-        Read read = new Read(message, new CompletableFuture<>());
+        Read read = new Read(message, new CompletableFuture<>(), getNowMillis());
         waitingReads.add(read);
         sendBatchIfDue();
         return read.reply();
@@ -86,6 +90,7 @@ final class ReplicaQueue {
         requireCapacity(waitingKeys.size() < MAX_WAITING_KEY_COUNT);
         KeyRequest request = new KeyRequest(hostPublicKey, new CompletableFuture<>());
         waitingKeys.add(request);
+        ports.scheduleTask(REPLY_TIMEOUT_MILLIS, () -> request.sealedKey().completeExceptionally(createTimeout()));
         sendKeyRequests();
         return request.sealedKey();
     }
@@ -129,20 +134,41 @@ final class ReplicaQueue {
         HeadProto.HeadBatch.Builder batch =
                 HeadProto.HeadBatch.newBuilder().setKnown(Heads.encodeHead(blocks.getHead()));
         reads.forEach(read -> batch.addReads(read.message()));
-        ports.callReplica(replica, Method.READ_HEADS, batch.build().toByteArray())
-                .thenAccept(response -> deliverReplies(reads, response))
-                .whenComplete((ignored, failure) -> {
-                    batchesInFlight--;
-                    hasReplied = failure == null;
-                    lastFailure = failure == null ? null : describeFailure(failure);
-                    if (failure != null) {
-                        reads.addAll(waitingReads);
-                        waitingReads.clear();
-                        RpcException refusal = createRefusal(failure);
-                        reads.forEach(read -> read.reply().completeExceptionally(refusal));
-                    }
-                    sendBatchIfDue();
-                });
+        CompletableFuture<Void> delivery = ports.callReplica(
+                        replica, Method.READ_HEADS, batch.build().toByteArray())
+                .thenAccept(response -> deliverReplies(reads, response));
+        long deadlineMillis = (reads.isEmpty() ? lastBatchMillis : reads.get(0).arrivalMillis()) + REPLY_TIMEOUT_MILLIS;
+        ports.scheduleTask(Math.max(0, deadlineMillis - lastBatchMillis), () -> {
+            if (!delivery.isDone()) {
+                failReads(reads, createTimeout());
+            }
+        });
+        delivery.whenComplete((ignored, failure) -> {
+            batchesInFlight--;
+            if (failure != null) {
+                failReads(reads, createRefusal(failure));
+            } else if (getNowMillis() < deadlineMillis) {
+                hasReplied = true;
+                lastFailure = null;
+            }
+            sendBatchIfDue();
+        });
+    }
+
+    /** The waiting reads fail too. */
+    private void failReads(List<Read> reads, RpcException refusal) {
+        hasReplied = false;
+        lastFailure = refusal.getMessage();
+        List<Read> waiting = waitingReads;
+        waitingReads = new ArrayList<>();
+        Stream.concat(reads.stream(), waiting.stream())
+                .forEach(read -> read.reply().completeExceptionally(refusal));
+    }
+
+    private RpcException createTimeout() {
+        return new RpcException(
+                RpcException.Code.NOT_FOUND,
+                "replica " + replica.address() + " has not replied in " + REPLY_TIMEOUT_MILLIS + " ms");
     }
 
     private void deliverReplies(List<Read> reads, byte[] response) {
@@ -160,6 +186,9 @@ final class ReplicaQueue {
     private void sendKeyRequests() {
         while (keysInFlight < MAX_KEYS_IN_FLIGHT && !waitingKeys.isEmpty()) {
             KeyRequest request = waitingKeys.remove();
+            if (request.sealedKey().isDone()) {
+                continue;
+            }
             keysInFlight++;
             ports.callReplica(replica, Method.FETCH_KEY, request.hostPublicKey())
                     .whenComplete((sealedKey, failure) -> {

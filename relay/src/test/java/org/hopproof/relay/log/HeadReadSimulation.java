@@ -84,6 +84,9 @@ final class HeadReadSimulation {
 
     boolean canReadDirectly = true;
 
+    /** The replica that takes 10 s to fail each request, or -1. */
+    int slowReplica = -1;
+
     HeadReadSimulation(long seed) {
         random = new Random(seed);
         log = new SimulatedLog(Federation.of(federationKey.getPublicKey(), REPLICAS));
@@ -195,6 +198,11 @@ final class HeadReadSimulation {
         public CompletableFuture<byte[]> callReplica(HostRecord replica, Method method, byte[] payload) {
             int index = REPLICAS.indexOf(replica);
             ReadKeys replicaKeys = READ_KEYS.get(HOST_COUNT + index);
+            if (index == slowReplica) {
+                CompletableFuture<byte[]> response = new CompletableFuture<>();
+                time.scheduleTask(10_000, () -> response.completeExceptionally(RpcException.createUnavailable("late")));
+                return response;
+            }
             return sendMessage(() -> {
                 if (stoppedReplicas.contains(index) || stoppedReplicas.size() > REPLICA_COUNT / 2) {
                     return createTimeout();
@@ -239,6 +247,7 @@ final class HeadReadSimulation {
         int directCount;
         int snapshotChunkCount;
         int forkCount;
+        int disconnectCount;
         long requestedHeight;
 
         /** The longest time from the start of a successful sync to the end of the next. */
@@ -336,7 +345,9 @@ final class HeadReadSimulation {
         }
 
         @Override
-        public void disconnectRelay(HostRecord relay) {}
+        public void disconnectRelay(HostRecord relay) {
+            disconnectCount++;
+        }
 
         @Override
         public CompletableFuture<HostRelays> fetchRelays() {

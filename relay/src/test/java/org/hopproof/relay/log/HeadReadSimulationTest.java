@@ -12,6 +12,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class HeadReadSimulationTest {
     private static final long MINUTE_MILLIS = 60_000;
@@ -114,6 +115,18 @@ class HeadReadSimulationTest {
         assertThat(simulation.hosts).allMatch(host -> host.directCount == 0);
         int total = IntStream.of(simulation.batchCountsByReplica).sum();
         assertThat(IntStream.of(simulation.batchCountsByReplica)).allMatch(count -> 4 * count > total);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {0, MINUTE_MILLIS})
+    void noHostBlamesItsRelayForASlowReplica(long healthyMillis) {
+        HeadReadSimulation simulation = startSimulation(7);
+        simulation.time.runFor(healthyMillis);
+        simulation.slowReplica = 1;
+        simulation.time.runFor(MINUTE_MILLIS);
+
+        assertFresh(simulation);
+        assertThat(simulation.hosts).allMatch(host -> host.disconnectCount == 0 && host.relayedCount > 5);
     }
 
     @Test
