@@ -21,10 +21,16 @@ final class CheckedRecord {
     final boolean hasOpenPeerings;
     final boolean isCommitmentOutdated;
 
-    /** Raises {@link BadInputException} if a field is invalid. */
-    CheckedRecord(NetworkState state, EpochPlanner epochs) {
+    /**
+     * Raises {@link BadInputException} if a field is invalid.
+     *
+     * @param earlier a record whose public keys need not be derived again if they are the same
+     */
+    CheckedRecord(NetworkState state, EpochPlanner epochs, @Nullable CheckedRecord earlier) {
         this.state = state;
-        keys = States.listKeys(state);
+        keys = earlier != null && earlier.state.getKeys().equals(state.getKeys())
+                ? earlier.keys
+                : States.listKeys(state);
         hosts = States.listHosts(state);
         hasOpenPeerings = States.getLimits(state).openPeerings();
         isCommitmentOutdated = state.hasPolicy() && epochs.isOutdated(state);

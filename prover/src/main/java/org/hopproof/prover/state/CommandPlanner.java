@@ -62,8 +62,8 @@ record CommandPlanner(EpochPlanner epochs, @Nullable Fingerprint localHost) {
      * @param isEpochDue whether to commit an epoch even if the commitment is current
      * @param hasRotationPropagated whether every mirror has the keys that the directory holds
      */
-    Plan planCommands(NetworkState state, boolean isEpochDue, boolean hasRotationPropagated, Change.Context context) {
-        CheckedRecord record = new CheckedRecord(state, epochs);
+    Plan planCommands(CheckedRecord record, boolean isEpochDue, boolean hasRotationPropagated, Change.Context context) {
+        NetworkState state = record.state;
         int asn = state.getAsn();
         NetworkKeys keys = record.keys.get(0);
         Batch batch = new Batch(context.directory());

@@ -100,7 +100,7 @@ final class RecordTracker {
             NetworkState state = cipher.decrypt(ciphertext, keys);
             return state.getFormatVersion() > States.FORMAT_VERSION
                     ? new Register(hash, null, StateStatus.NEWER_FORMAT, "format_version " + state.getFormatVersion())
-                    : new Register(hash, new CheckedRecord(state, epochs), null, "");
+                    : new Register(hash, new CheckedRecord(state, epochs, content), null, "");
         } catch (IOException | BadInputException e) {
             return new Register(hash, null, StateStatus.UNREADABLE, String.valueOf(e.getMessage()));
         }
@@ -184,7 +184,9 @@ final class RecordTracker {
         if (content == null) {
             try {
                 NetworkState first = origin.createRecord(directory);
-                content = previous != null && previous.state == first ? previous : new CheckedRecord(first, epochs);
+                content = previous != null && previous.state == first
+                        ? previous
+                        : new CheckedRecord(first, epochs, previous);
             } catch (BadInputException e) {
                 detail = String.valueOf(e.getMessage());
                 return StateStatus.NO_RECORD;

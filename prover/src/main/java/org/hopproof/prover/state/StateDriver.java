@@ -223,7 +223,10 @@ public final class StateDriver implements AutoCloseable {
                 active.clear();
             }
             beginWrites();
-            if (!isSyncRequested && active.stream().anyMatch(StateSynchronizer::needsSync)) {
+            // A sync costs time for each network, so a host with a backlog of writes leaves them to the periodic ones.
+            if (!isSyncRequested
+                    && writeCount < MAX_CONCURRENT_WRITE_COUNT
+                    && active.stream().anyMatch(StateSynchronizer::needsSync)) {
                 isSyncRequested = true;
                 mirror.syncNow();
             }
@@ -244,18 +247,23 @@ public final class StateDriver implements AutoCloseable {
 
     private void beginWrites() {
         active.removeIf(network -> !network.hasWork());
-        for (StateSynchronizer network : List.copyOf(active)) {
-            WriteDraft draft = writeCount < MAX_CONCURRENT_WRITE_COUNT ? network.pollDraft() : null;
+        List<StateSynchronizer> started = new ArrayList<>();
+        for (StateSynchronizer network : active) {
+            if (writeCount == MAX_CONCURRENT_WRITE_COUNT) {
+                break;
+            }
+            WriteDraft draft = network.pollDraft();
             if (draft != null) {
                 writeCount++;
-                active.remove(network);
-                active.add(network);
+                started.add(network);
                 planningExecutor.execute(() -> {
                     draft.planWrite();
                     queueTask(() -> sendWrite(network, network.finishDraft(draft)));
                 });
             }
         }
+        started.forEach(active::remove);
+        active.addAll(started);
     }
 
     private void sendWrite(StateSynchronizer network, @Nullable StateWrite write) {

@@ -116,8 +116,9 @@ public final class WriteDraft {
         if (versions.isEmpty() && !duties.hasDifference && !duties.isEpochDue) {
             return null;
         }
+        CheckedRecord record = new CheckedRecord(state, author.planner.epochs(), base.content);
         CommandPlanner.Plan plan =
-                author.planner.planCommands(state, duties.isEpochDue, duties.hasRotationPropagated, context);
+                author.planner.planCommands(record, duties.isEpochDue, duties.hasRotationPropagated, context);
         long writerName = WriteIds.selectWriterName(writer, state);
         NetworkState next = StateCipher.assignPaddedLength(
                 WriteIds.addWrite(
@@ -147,7 +148,7 @@ public final class WriteDraft {
                 requests,
                 new ChangeQueue.Attempt(base.hash, WriteIds.getId(next, writerName), receipts, refusals),
                 awaitsBundle,
-                author.planner.epochs().isOutdated(state),
+                record.isCommitmentOutdated,
                 hasUnlistedNeighbor(base.content.state, next));
     }
 
