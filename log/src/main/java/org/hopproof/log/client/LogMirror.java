@@ -1,5 +1,6 @@
 package org.hopproof.log.client;
 
+import java.util.concurrent.TimeoutException;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -32,9 +33,12 @@ public final class LogMirror implements AutoCloseable {
     private static final long MAX_INTERVAL_MILLIS = 5000;
     private static final long SYNCS_PER_SECOND = 2000;
 
+    /** A requested sync waits this long for a poll, which a silent relay can delay by seconds. An abandoned sync costs the subscriber work. */
+    private static final long POLL_WAIT_MILLIS = 250;
+
     /** Reads registers in the mirror's syncs. The mirror's thread calls it, and waits for it. */
     public interface Subscriber {
-        /** Returns the queries of the next sync. A sync that fails has no further call, unless it is denied. */
+        /** Returns the queries of the next sync. A sync that fails or is abandoned has no further call, unless it is denied. */
         List<RegisterQuery> beginSync();
 
         /** Takes the response. The mirror shows {@code view} once this method has run {@code publishView}. */
@@ -59,6 +63,7 @@ public final class LogMirror implements AutoCloseable {
     private volatile boolean isDenied;
     private String lastFailure = "";
     private @Nullable Directory savedDirectory;
+    private CompletableFuture<?> lastPoll = CompletableFuture.completedFuture(null);
 
     /** The syncs since the last successful one that have shown another history. */
     private int forkCount;
@@ -156,7 +161,9 @@ public final class LogMirror implements AutoCloseable {
                 long intervalNanos = TimeUnit.MILLISECONDS.toNanos(
                         getIntervalMillis(view.directory().getHostCount()));
                 if (System.nanoTime() - pollNanos >= 0) {
-                    syncOnce(List.of());
+                    if (lastPoll.isDone()) {
+                        syncOnce(List.of());
+                    }
                     pollNanos += ((System.nanoTime() - pollNanos) / intervalNanos + 1) * intervalNanos;
                 }
                 CompletableFuture<LogView> request = requests.poll(pollNanos - System.nanoTime(), TimeUnit.NANOSECONDS);
@@ -183,7 +190,11 @@ public final class LogMirror implements AutoCloseable {
         long sendMillis = clock.getWallMillis();
         RegisterSync sync;
         try {
-            sync = sendSync(known, batch.isEmpty()).get();
+            CompletableFuture<RegisterSync> response = sendSync(known, batch.isEmpty());
+            if (batch.isEmpty() && !awaitPoll(response)) {
+                return;
+            }
+            sync = response.get();
         } catch (ExecutionException e) {
             handleFailure(e.getCause() == null ? e : e.getCause(), batch);
             return;
@@ -207,6 +218,21 @@ public final class LogMirror implements AutoCloseable {
         }
         firstSync.complete(synced);
         batch.forEach(request -> request.complete(synced));
+    }
+
+    /** Returns false to abandon the poll for a requested sync. Without a usable view it may be fetching a snapshot, and continues. */
+    private boolean awaitPoll(CompletableFuture<?> response) throws InterruptedException, ExecutionException {
+        lastPoll = response;
+        while (true) {
+            try {
+                response.get(POLL_WAIT_MILLIS, TimeUnit.MILLISECONDS);
+                return true;
+            } catch (TimeoutException e) {
+                if (!requests.isEmpty() && view.isUsable(clock)) {
+                    return false;
+                }
+            }
+        }
     }
 
     /** Nothing was derived from a saved directory, so one that the log has lost is only dropped. */

@@ -1,5 +1,6 @@
 package org.hopproof.log.client;
 
+import java.time.Duration;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.hopproof.net.Polling.waitUntil;
@@ -35,6 +36,8 @@ class LogMirrorTest {
 
     private final ManualClock clock = new ManualClock();
     private final AtomicInteger pollCount = new AtomicInteger();
+    private final CompletableFuture<Directory> silentPoll = new CompletableFuture<>();
+    private volatile boolean isPollSilent;
     private final InMemoryLog log = new InMemoryLog();
     private volatile Supplier<CompletableFuture<Directory>> responder = log::sync;
 
@@ -62,7 +65,7 @@ class LogMirrorTest {
         @Override
         public CompletableFuture<Directory> poll(Directory known) {
             pollCount.incrementAndGet();
-            return responder.get();
+            return isPollSilent ? silentPoll : responder.get();
         }
 
         @Override
@@ -159,6 +162,26 @@ class LogMirrorTest {
             waitUntil(() -> pollCount.get() >= 3);
             isDone.set(true);
             requester.join();
+        }
+    }
+
+    @Test
+    void requestedSyncOvertakesASilentPollWhoseLateResultIsIgnored() {
+        try (LogMirror mirror = LogMirror.start(client, clock)) {
+            Directory older = mirror.whenSynced().join().directory();
+            isPollSilent = true;
+            waitUntil(() -> silentPoll.getNumberOfDependents() > 0);
+            log.listAsns(1);
+            assertThat(mirror.syncNow())
+                    .succeedsWithin(Duration.ofMinutes(1))
+                    .matches(view -> view.directory().getSize() == 1);
+
+            int count = pollCount.get();
+            isPollSilent = false;
+            silentPoll.complete(older);
+            waitUntil(() -> pollCount.get() > count + 1);
+            assertThat(mirror.getView().directory().getSize()).isEqualTo(1);
+            assertThat(mirror.whenForked()).isNotDone();
         }
     }
 
