@@ -1,6 +1,5 @@
 package org.hopproof.log.client;
 
-import java.util.concurrent.TimeoutException;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -11,6 +10,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
 import org.hopproof.log.directory.Directory;
 import org.hopproof.log.register.RegisterQuery;
