@@ -134,7 +134,7 @@ public final class BackupCommand implements Callable<Integer> {
     /** Returns the recovery key at hand, with only the entries of {@code origins}; null if it has none. */
     private @Nullable AccessFile selectRecoveryKey(
             NodeFiles files, List<NetworkOrigin> origins, Map<Integer, NetworkState> records) throws IOException {
-        AccessFile key = recoveryKey.findKey(files);
+        AccessFile key = recoveryKey.findKey(files, asnText);
         if (key == null) {
             return null;
         }
@@ -147,6 +147,10 @@ public final class BackupCommand implements Callable<Integer> {
         if (entries.isEmpty() && recoveryKey.isGiven()) {
             throw new BadInputException("--recovery-key is the key of other networks");
         }
+        if (asnText != null && !entries.isEmpty() && key.networks().size() > 1) {
+            throw new BadInputException("the recovery key also opens other networks; run 'hopproof recovery-key create"
+                    + " --as " + Asn.toLong(origins.get(0).asn()) + "' first");
+        }
         if (entries.stream()
                 .flatMap(entry -> Stream.ofNullable(records.get(Asn.fromLong(entry.asn()))))
                 .anyMatch(state -> !writer.isListed(state))) {
@@ -156,7 +160,7 @@ public final class BackupCommand implements Callable<Integer> {
     }
 
     /** The backup of one network has no host key, so it needs a recovery key. It never replaces the operator's. */
-    private static AccessFile createRecoveryKey(NodeFiles files, NetworkOrigin origin) throws IOException {
+    private AccessFile createRecoveryKey(NodeFiles files, NetworkOrigin origin) throws IOException {
         AccessFile key = AccessFile.generateKey(List.of(origin));
         Change check = Change.of((state, context) -> {
             if (state.getWritersList().stream().anyMatch(writer -> writer.getRole() == Writer.Role.RECOVERY)) {
@@ -166,8 +170,13 @@ public final class BackupCommand implements Callable<Integer> {
             return state;
         });
         try (RecordSession session = RecordSession.openForNode(files, List.of(origin))) {
-            session.submitChange(
-                    origin.asn(), check.andThen(HostChanges.setRecoveryKey(new WriterKey(key.deriveIdentity()))));
+            PendingFile file = new PendingFile(files.getRecoveryKeyFile(asnText));
+            key.save(file.getPath());
+            session.submitWithFiles(
+                    origin.asn(),
+                    check.andThen(HostChanges.setRecoveryKey(new WriterKey(key.deriveIdentity()))),
+                    List.of(file));
+            report.printProgress("Wrote the network's first recovery key to " + file.target() + ".");
         }
         return key;
     }

@@ -37,7 +37,7 @@ public final class MoveCommand implements Callable<Integer> {
         NodeFiles files = config.loadFiles();
         HostMove move = new HostMove(
                 files,
-                Stream.ofNullable(recoveryKey.findKey(files))
+                Stream.ofNullable(recoveryKey.findKey(files, asnText))
                         .map(RecoveryKey::of)
                         .toList(),
                 report);

@@ -73,6 +73,13 @@ record NodeFiles(NodeConfig config) {
         return config.resolvePath(config.federationFile);
     }
 
+    /** Returns the default file for the recovery key of the network of {@code --as}, or of all if that is null. */
+    Path getRecoveryKeyFile(@Nullable String asnText) {
+        return asnText == null
+                ? getRecoveryKeyFile()
+                : getHostFiles().keyDirectory().resolve(AccessFile.getRecoveryKeyName(Asn.parse(asnText)));
+    }
+
     Path getRecoveryKeyFile() {
         return getHostFiles().keyDirectory().resolve(AccessFile.RECOVERY_KEY_NAME);
     }

@@ -17,6 +17,7 @@ import java.util.concurrent.ForkJoinPool;
 import java.util.stream.Stream;
 import org.hopproof.core.BadInputException;
 import org.hopproof.log.client.RemoteLogClient;
+import org.hopproof.log.directory.Directory;
 import org.hopproof.log.directory.Federation;
 import org.hopproof.log.directory.NetworkKeys;
 import org.hopproof.net.Clock;
@@ -153,11 +154,22 @@ final class RecordSession implements Closeable {
         }
     }
 
+    private record UnimportedNetwork(int asn, byte[] presharedKey) implements NetworkOrigin {
+        @Override
+        public byte[] getPresharedKey() {
+            return presharedKey;
+        }
+
+        @Override
+        public NetworkState createRecord(Directory directory) {
+            throw new BadInputException("the node has not imported the data of its earlier version; see 'hopproof"
+                    + " status', or stop the node and repeat the command");
+        }
+    }
+
     /** Only a host imports. */
     private static NetworkOrigin omitImport(NetworkOrigin origin) {
-        return origin instanceof NetworkImport
-                ? new NetworkOrigin.Existing(origin.asn(), origin.getPresharedKey())
-                : origin;
+        return origin instanceof NetworkImport ? new UnimportedNetwork(origin.asn(), origin.getPresharedKey()) : origin;
     }
 
     /** A writer that a record lists needs only the network's ASN, with any key. */

@@ -35,13 +35,13 @@ public final class RecoveryKeyCommand {
                             names = "--output",
                             paramLabel = "FILE",
                             description = "The file to write. Default: " + AccessFile.RECOVERY_KEY_NAME
-                                    + " beside the configuration.")
+                                    + " beside the configuration, or with --as recovery-ASN.key.")
                     @Nullable
                     Path outputFile,
             @Mixin ReportOptions report)
             throws IOException {
         NodeFiles files = config.loadFiles();
-        PendingFile file = new PendingFile(outputFile == null ? files.getRecoveryKeyFile() : outputFile);
+        PendingFile file = new PendingFile(outputFile == null ? files.getRecoveryKeyFile(asnText) : outputFile);
         if (Files.exists(file.target())) {
             throw new BadInputException(file.target() + " already exists; move it away, or name another --output");
         }

@@ -3,6 +3,7 @@ package org.hopproof.cli.member;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import org.hopproof.prover.state.AccessFile;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
@@ -21,10 +22,15 @@ final class RecoveryKeyOption {
     }
 
     @Nullable
-    AccessFile findKey(NodeFiles files) throws IOException {
+    AccessFile findKey(NodeFiles files, @Nullable String asnText) throws IOException {
         if (file != null) {
             return RecoveryKey.loadFile(file);
         }
-        return Files.exists(files.getRecoveryKeyFile()) ? RecoveryKey.loadFile(files.getRecoveryKeyFile()) : null;
+        for (Path candidate : List.of(files.getRecoveryKeyFile(asnText), files.getRecoveryKeyFile())) {
+            if (Files.exists(candidate)) {
+                return RecoveryKey.loadFile(candidate);
+            }
+        }
+        return null;
     }
 }

@@ -57,7 +57,7 @@ public final class RestoreCommand implements Callable<Integer> {
         });
         NodeFiles files = prepareConfig(source);
         List<RecoveryKey> keys = Stream.concat(
-                        Stream.ofNullable(recoveryKey.findKey(files)).map(RecoveryKey::of),
+                        Stream.ofNullable(recoveryKey.findKey(files, null)).map(RecoveryKey::of),
                         source.recoveryKeys().stream())
                 .toList();
         try (DataDirectoryLock ignored = files.lockStoppedNode()) {

@@ -9,6 +9,7 @@ import java.util.Map;
 import org.hopproof.prover.ProverGroup;
 import org.hopproof.prover.ProverStatus.State;
 import org.hopproof.prover.budget.BudgetSettings;
+import org.hopproof.prover.state.Change;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -65,6 +66,36 @@ class SharedHostTest extends MemberTestBase {
         assertThat(source.hostKey()).isNull();
         assertThat(source.files()).isEmpty();
         assertThat(source.recoveryKeys()).hasSize(1);
+    }
+
+    @Test
+    void backupOfOneNetworkHoldsNoKeyOfAnother() throws IOException {
+        saveBackup(" --as 4200000000");
+        run(formatRestore("shared"));
+        Files.delete(getPath("shared/recovery.key"));
+        run("recovery-key create --config @shared/node.toml");
+        String backup = "backup --config @shared/node.toml --output @backup --replace --as 4200000000";
+
+        assertThat(runWithStatus(2, backup)).contains("also opens other networks");
+        run("recovery-key create --config @shared/node.toml --as 4200000000");
+        run(backup);
+    }
+
+    @Test
+    void backupOfANetworkWithoutARecoveryKeyCreatesOneAndCanBeRepeated() throws IOException {
+        Files.delete(getPath("first/recovery.key"));
+        startNode("first")
+                .submitChange(Change.of((state, context) -> state.toBuilder()
+                        .clearWriters()
+                        .addWriters(state.getWriters(0))
+                        .build()))
+                .join();
+
+        saveBackup(" --as 4200000000");
+        saveBackup(" --as 4200000000");
+
+        assertThat(run("status --wait 60 --profile @first/operator.toml")).contains("recovery-4200000000.key");
+        run(formatRestore("shared"));
     }
 
     @ParameterizedTest

@@ -1,10 +1,10 @@
 package org.hopproof.http.api;
 
 import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.hopproof.log.directory.Directory;
 import org.hopproof.prover.HostFiles;
 import org.hopproof.prover.state.AccessFile;
@@ -16,13 +16,16 @@ final class RecordWarnings {
     private RecordWarnings() {}
 
     static List<String> findWarnings(NetworkState state, Directory directory, HostFiles files) {
-        Path recoveryKeyFile = files.keyDirectory().resolve(AccessFile.RECOVERY_KEY_NAME);
+
         List<String> warnings = new ArrayList<>();
         if (state.getWritersList().stream().noneMatch(writer -> writer.getRole() == Writer.Role.RECOVERY)) {
             warnings.add("the network has no recovery key; run 'hopproof recovery-key create'");
-        } else if (Files.exists(recoveryKeyFile)) {
-            warnings.add("the recovery key is on this machine; move " + recoveryKeyFile + " to a safe place off it");
         }
+        Stream.of(AccessFile.RECOVERY_KEY_NAME, AccessFile.getRecoveryKeyName(state.getAsn()))
+                .map(files.keyDirectory()::resolve)
+                .filter(Files::exists)
+                .forEach(file ->
+                        warnings.add("the recovery key is on this machine; move " + file + " to a safe place off it"));
         for (NetworkStatus.Host host : NetworkStatus.listHosts(state, directory, null)) {
             if (!host.isBound()) {
                 warnings.add("the host " + Objects.requireNonNullElse(host.address(), host.fingerprint())

@@ -4,12 +4,15 @@ import com.fasterxml.jackson.core.JsonGenerator;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.hopproof.core.path.Asn;
+import org.hopproof.core.path.Role;
 import org.hopproof.core.verdict.Answer;
 import org.hopproof.core.verdict.HopType;
 import org.hopproof.core.verdict.Reason;
 import org.hopproof.core.verdict.Result;
+import org.hopproof.core.verdict.VerdictRules;
 import org.hopproof.log.directory.Directory;
 import org.jspecify.annotations.Nullable;
 
@@ -23,13 +26,14 @@ final class ResultAdvice {
     /**
      * Writes {@code unanswered}, the other members that could have answered, {@code non_members} and {@code advice}.
      */
-    static void writeFields(JsonGenerator generator, Result result, int verifierAsn, Directory directory)
+    static void writeFields(JsonGenerator generator, Result result, Role role, int verifierAsn, Directory directory)
             throws IOException {
         List<MissingAnswer> missing = findMissingAnswers(result);
+        List<MissingAnswer> awaited = missing.isEmpty() ? findMissingDenials(result, role) : missing;
         writeAsns(
                 generator,
                 "unanswered",
-                missing.stream().filter(end -> end.asn() != verifierAsn && hasLeaf(directory, end)));
+                awaited.stream().filter(end -> end.asn() != verifierAsn && hasLeaf(directory, end)));
         writeAsns(generator, "non_members", missing.stream().filter(end -> !hasCommitment(directory, end.asn())));
         generator.writeStringField("advice", findAdvice(result));
     }
@@ -49,6 +53,18 @@ final class ResultAdvice {
             }
         }
         return missing;
+    }
+
+    /** One end can prove each hop's type while a leak still needs the other end's {@code not_provider}. */
+    private static List<MissingAnswer> findMissingDenials(Result result, Role role) {
+        if (result.hopCount == 0 || result.reason == Reason.STALE_LOG) {
+            return List.of();
+        }
+        int pathHopCount = role == Role.OBSERVER ? result.hopCount : result.hopCount - 1;
+        return IntStream.of(VerdictRules.findBlockedEnds(
+                        result, pathHopCount, VerdictRules.getNeighborRelation(result), role, end -> true))
+                .mapToObj(end -> new MissingAnswer(result.asns[(end + 1) / 2], result.asns[((end ^ 1) + 1) / 2]))
+                .toList();
     }
 
     private static boolean hasLeaf(Directory directory, MissingAnswer end) {

@@ -106,7 +106,11 @@ final class VerdictEndpoints {
                     "time",
                     Instant.ofEpochMilli(host.getClock().getWallMillis()).toString());
             ResultAdvice.writeFields(
-                    generator, result, node.getAsn(), host.getMirror().getView().directory());
+                    generator,
+                    result,
+                    update.role,
+                    node.getAsn(),
+                    host.getMirror().getView().directory());
         });
     }
 

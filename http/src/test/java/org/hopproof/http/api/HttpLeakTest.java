@@ -215,6 +215,10 @@ class HttpLeakTest extends HttpTestBase {
         for (int index = 0; index < route.pathLength; index++) {
             fixture.submitChange(route.path[index], AccessChanges.setBlocked(VERIFIER, true));
         }
+        assertThat(client.get("verify?evidence=true&path=" + LEAKED_PATH, JsonNode.class)
+                        .path("leak_proven")
+                        .asBoolean())
+                .isFalse();
         router.accept(session -> session.announce(1, route));
         awaitLeakCount(1);
         String example = client.get("incidents", JsonNode.class)
@@ -234,10 +238,13 @@ class HttpLeakTest extends HttpTestBase {
                 () -> Json.MAPPER.readTree(fixture.sendAsOperator("POST", "verify?evidence=true", prependedExample)
                         .body()),
                 response -> response.path("leak_proven").asBoolean());
-        assertThat(client.get("verify?evidence=true&path=" + LEAKED_PATH, JsonNode.class)
-                        .path("leak_proven")
-                        .asBoolean())
-                .isFalse();
+        // The verifier now also keeps tokens of its own, so the results above do not show whose were used.
+        Update listed = fixture.getLeakTracker()
+                .attachListedTokens(
+                        fixture.host.findNode(VERIFIER),
+                        createRoute("192.0.2.0/24", Role.PROVIDER, "64502,64505,64505,64501,64500"))
+                .join();
+        assertThat(listed.communityCount).isPositive();
     }
 
     private void attachToken(Update route, int asn, int neighbor, int marker) {

@@ -90,6 +90,11 @@ public record AccessFile(int version, byte @Nullable [] keySeed, List<Network> n
         this.networks = networks;
     }
 
+    /** Returns the name of the recovery key of one of a host's networks. */
+    public static String getRecoveryKeyName(int asn) {
+        return "recovery-" + Asn.toLong(asn) + ".key";
+    }
+
     public static AccessFile createForHost(List<Network> networks) {
         return new AccessFile(VERSION, null, networks);
     }
