@@ -17,11 +17,13 @@ final class BudgetCheck {
     static final int MAX_ANSWER_COUNT = 128;
 
     private final History history;
+    private final Propagation propagation;
     private final Report report;
     private final List<Result> correctGuesses;
     private boolean hasGuessAtSpentBudget;
 
-    BudgetCheck(History history, Report report) {
+    BudgetCheck(History history, Propagation propagation, Report report) {
+        this.propagation = propagation;
         this.history = history;
         this.report = report;
         correctGuesses = history.selectCorrectGuesses();
@@ -52,8 +54,9 @@ final class BudgetCheck {
         long exhaustedMs = Long.MAX_VALUE;
         for (BudgetRead read : reads) {
             chargedSubjects.addAll(read.chargedSubjects());
-            if (chargedSubjects.size() >= MAX_CHARGE_COUNT) {
-                exhaustedMs = Math.min(exhaustedMs, read.receivedMs());
+            // Each further host keeps one charge in reserve.
+            if (chargedSubjects.size() > MAX_CHARGE_COUNT - propagation.countHosts(asn)) {
+                exhaustedMs = Math.min(exhaustedMs, propagation.getDeadlineMs(read));
             }
         }
         if (chargedSubjects.size() > MAX_CHARGE_COUNT) {

@@ -42,10 +42,11 @@ public final class History {
         new ResultCheck(this, report).checkResults();
         policies.forEach(policy -> new ChangeCheck(policy, load, report).checkChanges());
         new LogCheck(this, report).checkLog();
-        new BudgetCheck(this, report).checkBudgets();
+        Propagation propagation = new Propagation(load.hosts(), faults);
+        new BudgetCheck(this, propagation, report).checkBudgets();
         new OddsCheck(this, report).checkOdds();
         new SpendingCheck(this, report).checkSpending();
-        new RevocationCheck(this, faults, report).checkRevocations(rotations);
+        new RevocationCheck(this, propagation, report).checkRevocations(rotations);
         new WatchCheck(this, report).checkWatchedRoutes();
         new AvailabilityCheck(this, rotations, report).checkPeriods(faults);
         return report;

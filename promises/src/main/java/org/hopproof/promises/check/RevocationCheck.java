@@ -5,15 +5,13 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import org.hopproof.promises.check.Report.Promise;
 import org.hopproof.promises.history.Event.CredentialUse;
-import org.hopproof.promises.history.Event.Exchange;
 import org.hopproof.promises.history.Event.LogRead;
 import org.hopproof.promises.history.Event.Result;
 import org.hopproof.promises.history.Event.Revocation;
 import org.hopproof.promises.history.Topology;
 
 /**
- * Blocks and rotations take effect with their acknowledgement, and no restart or old disk undoes them. One that is made
- * during a fault can take 25 s to reach a host that is partitioned from the log.
+ * Blocks and rotations take effect on every host by {@link Propagation}'s deadline, and no restart or old disk undoes them.
  */
 final class RevocationCheck {
     private static final long STANDBY_CREDENTIAL_DELAY_MS = 5000;
@@ -22,12 +20,12 @@ final class RevocationCheck {
     private static final long MAX_CLOCK_SKEW_MS = 100;
 
     private final History history;
-    private final List<Fault> faults;
+    private final Propagation propagation;
     private final Report report;
 
-    RevocationCheck(History history, List<Fault> faults, Report report) {
+    RevocationCheck(History history, Propagation propagation, Report report) {
         this.history = history;
-        this.faults = faults;
+        this.propagation = propagation;
         this.report = report;
     }
 
@@ -49,7 +47,7 @@ final class RevocationCheck {
             if (revocation.querier() != querier) {
                 continue;
             }
-            long deadlineMs = revocation.receivedMs() + (isDuringFault(revocation) ? PolicyHistory.LOG_TIMEOUT_MS : 0);
+            long deadlineMs = propagation.getDeadlineMs(revocation);
             boolean hadAccess = false;
             boolean wasProbed = false;
             for (Result probe : probes) {
@@ -72,7 +70,8 @@ final class RevocationCheck {
         List<CredentialUse> uses = history.selectEvents(CredentialUse.class);
         int testedCount = 0;
         for (Rotation rotation : rotations) {
-            long standbyDelayMs = isDuringFault(rotation) ? PolicyHistory.LOG_TIMEOUT_MS : STANDBY_CREDENTIAL_DELAY_MS;
+            long standbyDelayMs =
+                    propagation.isDuringFault(rotation) ? PolicyHistory.LOG_TIMEOUT_MS : STANDBY_CREDENTIAL_DELAY_MS;
             boolean hadAccess = false;
             boolean wasProbed = false;
             for (CredentialUse use : uses) {
@@ -118,12 +117,6 @@ final class RevocationCheck {
             testedCount += oldKeys.isEmpty() || laterReads.isEmpty() ? 0 : 1;
         }
         reportCoverage(Promise.KEY_ROTATION, testedCount);
-    }
-
-    private boolean isDuringFault(Exchange change) {
-        return faults.stream()
-                .anyMatch(fault -> fault.startMs() <= change.receivedMs()
-                        && change.sentMs() <= fault.endMs() + AvailabilityCheck.RECOVERY_MS);
     }
 
     private void reportCoverage(Promise promise, int testedCount) {
