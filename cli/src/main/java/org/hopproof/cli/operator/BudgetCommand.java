@@ -107,8 +107,9 @@ public final class BudgetCommand {
                 .sorted()
                 .toList();
         if (!chargedNeighbors.isEmpty()) {
-            output.println(formatAsns(chargedNeighbors) + " send routes to this network's routers, but the policy lacks"
-                    + " them. Run 'hopproof policy suggest'; the queriers that asked about them did nothing wrong.");
+            output.println(
+                    formatAsns(chargedNeighbors) + " send routes to this network's routers, but the policy lacks"
+                            + " them. Run 'hopproof policy suggest', or 'hopproof policy learn-peers' for a route server's clients; the queriers that asked about them did nothing wrong.");
         }
         output.println("A verifier asks about each ASN next to this network on a route without link tokens, also a"
                 + " forged one. A block makes all of its routes through this network unknown.");

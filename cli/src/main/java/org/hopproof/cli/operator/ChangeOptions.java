@@ -4,10 +4,12 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.netty.handler.codec.http.HttpMethod;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.util.Objects;
 import java.util.stream.Collectors;
 import org.hopproof.cli.TargetOptions;
 import org.hopproof.formats.text.PolicyChange;
 import org.hopproof.formats.text.PolicyList;
+import org.hopproof.http.api.ApiClient;
 import org.hopproof.http.api.ApiException;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
@@ -54,7 +56,17 @@ final class ChangeOptions {
         sendRequest(HttpMethod.PATCH, "policy?", change.toJson());
     }
 
-    /** Like {@link #submitChange}, for the lists of an earlier version. */
+    ApiClient createClient() throws IOException {
+        return target.createClient();
+    }
+
+    /** Like {@link #submitChange(PolicyChange)}, for a change that derives from the policy of {@code baseVersion}. */
+    void submitChange(PolicyChange change, long baseVersion) throws IOException {
+        expectedVersion = Objects.requireNonNullElse(expectedVersion, baseVersion);
+        submitChange(change);
+    }
+
+    /** Like {@link #submitChange(PolicyChange)}, for the lists of an earlier version. */
     void submitRollback(long version) throws IOException {
         sendRequest(HttpMethod.POST, "policy/rollback?version=" + version + "&", null);
     }

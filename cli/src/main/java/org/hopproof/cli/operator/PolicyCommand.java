@@ -6,14 +6,22 @@ import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.hopproof.cli.SecretOutput;
 import org.hopproof.cli.TargetOptions;
 import org.hopproof.cli.member.StoredPolicyCommand;
 import org.hopproof.core.BadInputException;
+import org.hopproof.core.Labels;
+import org.hopproof.core.path.Role;
+import org.hopproof.core.policy.Policy;
+import org.hopproof.core.policy.Relation;
 import org.hopproof.formats.input.PolicyReader;
+import org.hopproof.formats.text.JsonValues;
 import org.hopproof.formats.text.PolicyChange;
 import org.hopproof.formats.text.PolicyFile;
+import org.hopproof.formats.text.PolicyJson;
 import org.hopproof.formats.text.PolicyList;
+import org.hopproof.http.api.ApiClient;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -126,6 +134,40 @@ public final class PolicyCommand {
             throw new BadInputException("give the as-rel or ASPA JSON file to import");
         }
         options.submitChange(PolicyReader.importPolicy(file, options.getAsn(), Instant.now()));
+    }
+
+    @Command(
+            name = "learn-peers",
+            description =
+                    "Adds as peers the unlisted clients of a route server: those that the routers have a route from,"
+                            + " or those in an IX-F member export.")
+    void learnPeers(@Mixin ChangeOptions options, @Mixin FileArgument argument) throws IOException {
+        Path file = argument.findFile();
+        ApiClient client = options.createClient();
+        JsonNode current = client.get("policy", JsonNode.class);
+        Policy policy = PolicyJson.read(current);
+        int[] candidates = file == null
+                ? listRouteServerClients(client.get("policy/suggestion", JsonNode.class))
+                : PolicyReader.readRouteServerPeers(file, policy.asn());
+        int[] unlisted = IntStream.of(candidates)
+                .filter(asn -> policy.getRelation(asn) == Relation.NONE)
+                .toArray();
+        options.submitChange(
+                new PolicyChange().add(PolicyList.PEERS, unlisted),
+                current.path("version").asLong());
+    }
+
+    /** The suggestion lists a server that inserts its ASN as a provider, if a router names it. */
+    private static int[] listRouteServerClients(JsonNode suggestion) {
+        Policy suggested = PolicyJson.read(suggestion.path("policy"));
+        return suggestion
+                .path("neighbors")
+                .valueStream()
+                .filter(neighbor -> neighbor.path("roles").size() == 1
+                        && neighbor.path("roles").path(0).asText().equals(Labels.format(Role.ROUTE_SERVER)))
+                .mapToInt(neighbor -> JsonValues.readAsn("asn", neighbor.path("asn")))
+                .filter(asn -> suggested.getRelation(asn) == Relation.PEER)
+                .toArray();
     }
 
     private static Map<PolicyList, int[]> requireLists(ListOptions options) {

@@ -10,6 +10,7 @@ import java.util.regex.Pattern;
 import org.hopproof.core.BadInputException;
 import org.hopproof.core.path.Asn;
 import org.hopproof.formats.text.AspaJson;
+import org.hopproof.formats.text.IxfMemberList;
 import org.hopproof.formats.text.PolicyChange;
 import org.hopproof.formats.text.PolicyFile;
 import org.hopproof.formats.text.PolicyList;
@@ -46,6 +47,11 @@ public final class PolicyReader {
                     .map(PolicyChange::replaceAll)
                     .orElseThrow(() -> new BadInputException("no link involves " + Asn.format(owner)));
         });
+    }
+
+    /** Reads an {@link IxfMemberList}. */
+    public static int[] readRouteServerPeers(Path file, int owner) throws IOException {
+        return TextLines.parseText(file, reader -> IxfMemberList.readRouteServerPeers(reader, owner));
     }
 
     private static boolean isJson(BufferedReader reader) throws IOException {
