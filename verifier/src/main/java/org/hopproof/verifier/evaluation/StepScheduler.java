@@ -31,7 +31,7 @@ public final class StepScheduler {
     private static final int BYTES_PER_HOP = 32;
     private static final int EVIDENCE_BYTES_PER_HOP = 4_096;
     private static final long MAX_WAITING_BYTES = 1L << 26;
-    private static final long NEVER = Long.MAX_VALUE;
+    private static final long NEVER = DueTimes.NEVER;
 
     private final ScheduledExecutorService eventLoop;
     private final LogReader log;
@@ -41,7 +41,7 @@ public final class StepScheduler {
     private final long maxWaitingBytes;
     private final AdmissionController admission = new AdmissionController();
     private final IntConsumer oldRequestHandler = this::handleOldRequest;
-    private final TimerWheel timers = new TimerWheel();
+    private final DueTimes timers = new DueTimes();
 
     /** Emptied in each run of the stages. The first {@link #polledCount} have had their step. */
     private final IntArrayList readySlots = new IntArrayList();
@@ -313,7 +313,9 @@ public final class StepScheduler {
 
     private void setTimer(Evaluation evaluation, long dueMillis) {
         long deadlineMillis = evaluation.hasFlag(Evaluation.COMPLETE) ? NEVER : evaluation.getDeadlineMillis();
-        scheduleWakeUp(timers.setTimer(evaluation.index, Math.min(dueMillis, deadlineMillis), log.getNowMillis()));
+        long timerMillis = Math.min(dueMillis, deadlineMillis);
+        timers.setTimer(evaluation.index, timerMillis);
+        scheduleWakeUp(timerMillis);
     }
 
     private void recordProgress() {
@@ -339,6 +341,15 @@ public final class StepScheduler {
         }
     }
 
+    private void handleTimer(int slot) {
+        Evaluation evaluation = evaluations.getSlot(slot);
+        long nowMillis = log.getNowMillis();
+        if (nowMillis < evaluation.getDeadlineMillis() && nowMillis >= getHedgeMillis(evaluation)) {
+            evaluation.setFlags(Evaluation.HEDGED | Evaluation.EAGER, true);
+        }
+        markReady(evaluation);
+    }
+
     private void handleWakeUp(long dueMillis) {
         if (dueMillis != wakeUpMillis) {
             return;
@@ -348,23 +359,14 @@ public final class StepScheduler {
         try {
             log.refresh();
             recordProgress();
-            long nowMillis = log.getNowMillis();
-            for (int slot = timers.pollExpired(nowMillis);
-                    slot != TimerWheel.NONE;
-                    slot = timers.pollExpired(nowMillis)) {
-                Evaluation evaluation = evaluations.getSlot(slot);
-                if (nowMillis < evaluation.getDeadlineMillis() && nowMillis >= getHedgeMillis(evaluation)) {
-                    evaluation.setFlags(Evaluation.HEDGED | Evaluation.EAGER, true);
-                }
-                markReady(evaluation);
-            }
+            timers.removeExpired(log.getNowMillis(), this::handleTimer);
             stages.run();
         } finally {
             wakeUpMillis = NEVER;
             if (admission.hasWaitingRequests()) {
                 scheduleWakeUp(log.getNowMillis() + 1);
-            } else if (!timers.isEmpty()) {
-                scheduleWakeUp(timers.getNextDueMillis());
+            } else {
+                scheduleWakeUp(timers.getBoundMillis());
             }
         }
     }
