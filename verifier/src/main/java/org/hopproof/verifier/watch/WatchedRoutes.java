@@ -12,6 +12,9 @@ import org.jspecify.annotations.Nullable;
  * <p>A <i>dense</i> route is stored at its id, in 20 bytes, or 16 if the client stores its prefix. That is the case for ids
  * that count up from 0. A <i>sparse</i> route also stores its id, and is found by a hash index. A route is known by its
  * position times 2, plus 1 if it is sparse.
+ *
+ * <p>An id above all earlier ones is known to be new. So while ids ascend, as in a reset, their routes enter the index only
+ * when a lower id is looked up, or in batches.
  */
 final class WatchedRoutes {
     private static final int NO_ROUTE = WatchedPaths.NO_ROUTE;
@@ -41,6 +44,10 @@ final class WatchedRoutes {
     private static final int LONG_PREFIX = 127;
     private static final int MAX_INLINE_LENGTH = 48;
     private static final int BYTES_PER_LONG_PREFIX = 80;
+    private static final int BYTES_PER_UNINDEXED_ROUTE = 16;
+
+    /** Indexing these takes about half a millisecond. */
+    private static final int MAX_UNINDEXED_COUNT = 1 << 14;
 
     /** A prefix that a record has no room for, which global routing tables hardly have. */
     private record LongPrefix(int ipVersion, int length, long high, long low) {}
@@ -53,6 +60,11 @@ final class WatchedRoutes {
     private final RoutePages sparse;
     private HashIndex sparseIndex = new HashIndex(this::getSparseId);
     private int sparseEnd;
+
+    /** The last sparse routes that are not in {@link #sparseIndex} yet. */
+    private int unindexedCount;
+
+    private long maxSparseId = Long.MIN_VALUE;
     private int firstFreeSparse = NO_ROUTE;
     private int denseCount;
 
@@ -64,7 +76,7 @@ final class WatchedRoutes {
     }
 
     int getSize() {
-        return denseCount + sparseIndex.getSize();
+        return denseCount + sparseIndex.getSize() + unindexedCount;
     }
 
     /** Returns the route with {@code routeId}, or {@link WatchedPaths#NO_ROUTE}. */
@@ -72,13 +84,24 @@ final class WatchedRoutes {
         if (dense.hasPage(routeId) && getPathId((int) routeId << 1) != NO_PATH) {
             return (int) routeId << 1;
         }
-        int position = sparseIndex.getSize() == 0 ? NO_ROUTE : sparseIndex.findId(routeId);
-        return position << 1 | 1;
+        if (routeId > maxSparseId) {
+            return NO_ROUTE;
+        }
+        indexRoutes();
+        return sparseIndex.findId(routeId) << 1 | 1;
+    }
+
+    private void indexRoutes() {
+        for (; unindexedCount > 0; unindexedCount--) {
+            sparseIndex.addId(getSparseId(sparseEnd - unindexedCount), sparseEnd - unindexedCount);
+        }
     }
 
     /** Loads what {@link #findRoute} reads first into the core's cache. The caller must keep the result. */
     int prefetchId(long routeId) {
-        return dense.hasPage(routeId) ? prefetchRoute((int) routeId << 1) : sparseIndex.prefetchKey(routeId);
+        return dense.hasPage(routeId)
+                ? prefetchRoute((int) routeId << 1)
+                : routeId > maxSparseId ? 0 : sparseIndex.prefetchKey(routeId);
     }
 
     /** Like {@link #prefetchId}, for the record of {@code route}, which may be {@link WatchedPaths#NO_ROUTE}. */
@@ -237,13 +260,14 @@ final class WatchedRoutes {
         return dense.getByteCount()
                 + sparse.getByteCount()
                 + sparseIndex.getByteCount()
+                + BYTES_PER_UNINDEXED_ROUTE * (long) unindexedCount
                 + (long) BYTES_PER_LONG_PREFIX * longPrefixesById.size();
     }
 
     /** Returns a lower bound on the part of {@link #getByteCount} that {@link #compactRoutes} would release. */
     long getFreeBytes() {
         long freeInts = (long) Math.max(0, dense.getCapacity() - RoutePages.PAGE_SIZE - 4 * denseCount) * dense.stride
-                + (long) (sparseEnd - sparseIndex.getSize()) * sparse.stride;
+                + (long) (sparseEnd - unindexedCount - sparseIndex.getSize()) * sparse.stride;
         return Integer.BYTES * freeInts;
     }
 
@@ -264,6 +288,7 @@ final class WatchedRoutes {
 
     /** Makes the routes of nearly empty dense pages sparse, moves the sparse routes together, and releases the rest. */
     void compactRoutes() {
+        indexRoutes();
         int sparseCount = sparseIndex.getSize();
         int lastPosition = sparseEnd - 1;
         sparseIndex = new HashIndex(this::getSparseId);
@@ -351,6 +376,11 @@ final class WatchedRoutes {
 
     private int allocateSparse(long routeId) {
         int position = firstFreeSparse;
+        boolean isDeferred = position == NO_ROUTE && routeId > maxSparseId && unindexedCount < MAX_UNINDEXED_COUNT;
+        if (!isDeferred) {
+            indexRoutes();
+        }
+        maxSparseId = Math.max(maxSparseId, routeId);
         if (position != NO_ROUTE) {
             firstFreeSparse = getNext(position << 1 | 1);
         } else {
@@ -363,7 +393,11 @@ final class WatchedRoutes {
         int offset = sparse.getOffset(position) + dense.stride;
         page[offset] = (int) (routeId >> 32);
         page[offset + 1] = (int) routeId;
-        sparseIndex.addId(routeId, position);
+        if (isDeferred) {
+            unindexedCount++;
+        } else {
+            sparseIndex.addId(routeId, position);
+        }
         return position << 1 | 1;
     }
 

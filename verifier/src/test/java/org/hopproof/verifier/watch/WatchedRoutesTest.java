@@ -42,6 +42,29 @@ class WatchedRoutesTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {1, 100, 40_000})
+    void routesWithAscendingIdsAreFoundAfterRunsOfAnyLength(int runLength) {
+        SplittableRandom random = new SplittableRandom(runLength);
+        Map<Long, Route> expected = new HashMap<>();
+        Update prefix = new Update();
+        for (long number = 1; number <= 80_000; number++) {
+            assertThat(routes.putRoute(1_000 * number, pathIds[0], prefix)).isEqualTo(ResultCodes.AWAITING);
+            expected.put(1_000 * number, createRoute(pathIds[0], ResultCodes.AWAITING, prefix));
+            if (number % runLength == 0) {
+                long routeId = 1_000 * random.nextLong(1, number + 1);
+                assertThat(routes.findPath(routeId))
+                        .isEqualTo(expected.remove(routeId) == null ? WatchedPaths.NO_PATH : pathIds[0]);
+                routes.removeRoute(routeId);
+                assertThat(routes.getSize()).isEqualTo(expected.size());
+            }
+        }
+        routes.putRoute(Long.MAX_VALUE, pathIds[0], prefix);
+        routes.removeRoute(Long.MAX_VALUE);
+        routes.compactRoutes();
+        assertThat(listRoutes()).isEqualTo(expected);
+    }
+
     @Test
     void noStrideOfIdsAllocatesMostlyEmptyPages() {
         for (int stride : new int[] {1, 2, 3, 4, 5, 127, 1_000}) {
