@@ -8,6 +8,7 @@ import static org.hopproof.http.api.HttpFixture.VERIFIER;
 import static org.hopproof.http.api.HttpFixture.createRoute;
 import static org.hopproof.net.Polling.waitUntil;
 
+import org.hopproof.core.policy.AspaRecords;
 import io.netty.handler.codec.http.HttpMethod;
 import java.io.IOException;
 import java.util.Map;
@@ -59,6 +60,30 @@ class HttpFilterTest extends HttpTestBase {
         assertThat(readFilter("").patternCount()).isOne();
         client.post("enforcement/exemptions", Map.of("leaker", LEAKER, "comment", "test"), Object.class);
         assertThat(readFilter("").patternCount()).isZero();
+    }
+
+    @Test
+    void aStaleHostHoldsItsFilterUntilTheRelease() throws Exception {
+        assertThat(readFilter("").patternCount()).isOne();
+        fixture.log.setAvailable(false);
+        fixture.wallOffsetMillis.set(60_000);
+        waitUntil(() -> fixture.getText("/metrics"), text -> text.contains("hopproof_leak_held_routes 1.0"));
+        assertThat(waitUntil(() -> readFilter(""), report -> !report.isFresh()).configuration()).contains(MASK);
+
+        fixture.sendAsOperator("POST", "enforcement/release", "");
+        waitUntil(() -> readFilter("").patternCount(), count -> count == 0);
+    }
+
+    @Test
+    void aPublicRecordGivesAFactForAsLongAsItSaysSo() throws Exception {
+        String mask = "[= * 64505 64998 * =]";
+        fixture.host.setAspaRecords(AspaRecords.of(Map.of(64998, new int[] {64501})));
+        fixture.openRouterSession(VERIFIER)
+                .accept(session -> session.announce(1, createRoute("10.0.0.0/8", Role.PEER, "64505,64998")));
+        waitUntil(() -> readFilter("").configuration(), text -> text.contains(mask));
+
+        fixture.host.setAspaRecords(AspaRecords.of(Map.of(64998, new int[] {64505})));
+        waitUntil(() -> readFilter("").configuration(), text -> !text.contains(mask));
     }
 
     @Test
