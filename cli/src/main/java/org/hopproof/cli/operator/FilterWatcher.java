@@ -22,7 +22,8 @@ final class FilterWatcher {
 
     @FunctionalInterface
     interface Loader {
-        void loadFilter(String configuration) throws IOException;
+        /** {@code loaded} is the router's present filter, or null if that is unknown. */
+        void loadFilter(@Nullable String loaded, String configuration) throws IOException;
     }
 
     private final List<Host> hosts;
@@ -34,6 +35,7 @@ final class FilterWatcher {
     private long responseNanos;
     private @Nullable Report lastReport;
     private int lastHostIndex;
+    private @Nullable String connectedSince;
     private String lastWarning = "";
     private boolean isStopped;
 
@@ -63,6 +65,7 @@ final class FilterWatcher {
             if (report == null && clock.getMonotonicNanos() - responseNanos >= holdTime.toNanos()) {
                 loadConfiguration(emptyConfiguration);
             } else if (report != null) {
+                detectReconnection(report);
                 loadConfiguration(report.configuration());
                 lastWarning = "";
             }
@@ -98,10 +101,19 @@ final class FilterWatcher {
         return selected;
     }
 
+    /** A router that has restarted has no filter, or one that it saved long ago. */
+    private synchronized void detectReconnection(Report report) {
+        if (report.connectedSince() != null && !report.connectedSince().equals(connectedSince)) {
+            connectedSince = report.connectedSince();
+            loadedConfiguration = null;
+        }
+    }
+
     private synchronized void loadConfiguration(String configuration) throws IOException {
         if (!isStopped && !configuration.equals(loadedConfiguration)) {
+            String loaded = loadedConfiguration;
             loadedConfiguration = null;
-            loader.loadFilter(configuration);
+            loader.loadFilter(loaded, configuration);
             loadedConfiguration = configuration;
         }
     }

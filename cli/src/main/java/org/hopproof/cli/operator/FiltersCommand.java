@@ -91,11 +91,13 @@ final class FiltersCommand implements Callable<Integer> {
         if (isWatching) {
             watchFilter(holdTime);
         } else if (isEmpty) {
-            loadFilter(format.formatFilter(RouteFilter.EMPTY));
+            loadFilter(null, format.formatFilter(RouteFilter.EMPTY));
         } else {
-            loadFilter(target.createReadClient()
-                    .get(formatPath(null), Report.class)
-                    .configuration());
+            loadFilter(
+                    null,
+                    target.createReadClient()
+                            .get(formatPath(null), Report.class)
+                            .configuration());
         }
         return ExitCode.OK;
     }
@@ -129,12 +131,12 @@ final class FiltersCommand implements Callable<Integer> {
         }
     }
 
-    private void loadFilter(String configuration) throws IOException {
+    private void loadFilter(@Nullable String loaded, String configuration) throws IOException {
         if (outputFile != null) {
             TokenFile.writeTokens(outputFile, configuration.getBytes(US_ASCII));
         }
         if (command != null) {
-            runCommand(command, configuration);
+            runCommand(command, loaded == null ? configuration : format.formatChange(loaded, configuration));
         } else if (outputFile == null) {
             spec.commandLine().getOut().print(configuration);
             spec.commandLine().getOut().flush();

@@ -16,6 +16,7 @@ class FilterWatcherTest implements Clock {
     private final Report[] reports = new Report[2];
 
     private final List<String> loads = new ArrayList<>();
+    private final List<String> assumedFilters = new ArrayList<>();
     private final List<String> warnings = new ArrayList<>();
     private long nowNanos;
     private boolean isLoaderBroken;
@@ -44,7 +45,8 @@ class FilterWatcherTest implements Clock {
         return reports[hostIndex];
     }
 
-    private void loadFilter(String configuration) throws IOException {
+    private void loadFilter(String loaded, String configuration) throws IOException {
+        assumedFilters.add(loaded);
         loads.add(configuration);
         if (isLoaderBroken) {
             throw new IOException("status 1");
@@ -52,7 +54,7 @@ class FilterWatcherTest implements Clock {
     }
 
     private static Report createReport(String configuration, boolean isFresh) {
-        return new Report(configuration + isFresh, isFresh, 1, 0, configuration);
+        return new Report(configuration + isFresh, isFresh, 1, 0, null, configuration);
     }
 
     private void runSteps(int secondCount) {
@@ -99,6 +101,18 @@ class FilterWatcherTest implements Clock {
         isLoaderBroken = false;
         runSteps(2);
         assertThat(loads).containsExactly("first", "second", "second", "first");
+    }
+
+    @Test
+    void aRouterThatConnectsAgainGetsTheWholeFilterOnce() {
+        for (String connectedSince : new String[] {"10:00", null, "10:05", "10:05"}) {
+            reports[0] = new Report("version", true, 1, 0, connectedSince, "first");
+            runSteps(2);
+        }
+        reports[0] = createReport("second", true);
+        runSteps(1);
+        assertThat(loads).containsExactly("first", "first", "second");
+        assertThat(assumedFilters).containsExactly(null, null, "first");
     }
 
     @Test

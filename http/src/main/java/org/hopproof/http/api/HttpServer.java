@@ -45,7 +45,7 @@ public final class HttpServer implements AutoCloseable {
         new EnforcementEndpoints(host, services.enforcement(), services.leaks())
                 .createEndpoints()
                 .forEach(dispatcher::addEndpoint);
-        dispatcher.addEndpoint(new FilterEndpoint(services.filters()).createEndpoint());
+        dispatcher.addEndpoint(new FilterEndpoint(services).createEndpoint());
         new PolicyEndpoints(services).createEndpoints().forEach(dispatcher::addEndpoint);
         addResource("/", "index.html", "text/html");
         addResource("/page.css", "page.css", "text/css");

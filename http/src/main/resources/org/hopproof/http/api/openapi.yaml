@@ -699,10 +699,11 @@ components:
     Filter:
       type: object
       properties:
-        version: {type: string, description: Changes with any other field}
+        version: {type: string, description: Changes with the filter}
         is_fresh: {type: boolean, description: False while the log is stale and the patterns are only held}
         pattern_count: {type: integer}
         kept_route_count: {type: integer}
+        connected_since: {type: string, nullable: true, description: When the router last began a session. It may have lost its filter then}
         configuration: {type: string}
     RejectedRoutes:
       type: object

@@ -8,12 +8,12 @@ import static org.hopproof.http.api.HttpFixture.VERIFIER;
 import static org.hopproof.http.api.HttpFixture.createRoute;
 import static org.hopproof.net.Polling.waitUntil;
 
-import org.hopproof.core.policy.AspaRecords;
 import io.netty.handler.codec.http.HttpMethod;
 import java.io.IOException;
 import java.util.Map;
 import org.hopproof.core.BadInputException;
 import org.hopproof.core.path.Role;
+import org.hopproof.core.policy.AspaRecords;
 import org.hopproof.http.api.FilterEndpoint.Report;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -68,7 +68,8 @@ class HttpFilterTest extends HttpTestBase {
         fixture.log.setAvailable(false);
         fixture.wallOffsetMillis.set(60_000);
         waitUntil(() -> fixture.getText("/metrics"), text -> text.contains("hopproof_leak_held_routes 1.0"));
-        assertThat(waitUntil(() -> readFilter(""), report -> !report.isFresh()).configuration()).contains(MASK);
+        assertThat(waitUntil(() -> readFilter(""), report -> !report.isFresh()).configuration())
+                .contains(MASK);
 
         fixture.sendAsOperator("POST", "enforcement/release", "");
         waitUntil(() -> readFilter("").patternCount(), count -> count == 0);

@@ -47,11 +47,7 @@ final class FrrRouter extends BorderRouter {
         List<String> pids = startDaemons(namespace, kind, setMemberAsn(config.toString()));
         bgpPid = pids.get(pids.size() - 1);
         if (spec.isFiltering()) {
-            lab.startFilterWatcher(
-                    namespace,
-                    managementAddress,
-                    "frr",
-                    "cat >filter.frr; " + kind.formatCommand("vtysh -f filter.frr"));
+            lab.startFilterWatcher(namespace, managementAddress, "frr", kind.formatCommand("vtysh -f /dev/stdin"));
         }
     }
 

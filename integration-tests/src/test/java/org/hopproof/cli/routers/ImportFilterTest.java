@@ -114,8 +114,7 @@ class ImportFilterTest {
                 machine,
                 kind,
                 Files.readString(lab.getTokenFile("frr")) + RouterLab.readShippedFile("filtering/frr.conf"));
-        watcherPid = lab.startFilterWatcher(
-                machine, address, "frr", "cat >filter.frr; " + kind.formatCommand("vtysh -f filter.frr"));
+        watcherPid = lab.startFilterWatcher(machine, address, "frr", kind.formatCommand("vtysh -f /dev/stdin"));
     }
 
     /** The included files are in the test's directory instead of /etc/bgpd. */

@@ -32,6 +32,11 @@ public enum FilterFormat {
         };
     }
 
+    /** Returns what a router that has the filter {@code loaded} must load to have {@code configuration}. */
+    public String formatChange(String loaded, String configuration) {
+        return this == FRR ? FrrFilter.removeUnchangedSections(loaded, configuration) : configuration;
+    }
+
     /** Formats {@code filter} while no leak is listed. */
     public String formatFilter(RouteFilter filter) {
         return formatFilter(filter, List.of());

@@ -173,6 +173,19 @@ class FilterFormatTest {
     }
 
     @Test
+    void aCustomersLeakChangesOnlyTheUpstreamListOfFrr() {
+        String empty = FilterFormat.FRR.formatFilter(RouteFilter.EMPTY);
+        String filter = FilterFormat.FRR.formatFilter(
+                new RouteFilter(true, List.of(new LeakPattern(new Fact(3, 2), null)), List.of()));
+        assertThat(FilterFormat.FRR.formatChange(empty, filter))
+                .contains("HOPPROOF-UPSTREAM seq 1 permit _(2 3)_")
+                .doesNotContain("DOWNSTREAM", "KEPT");
+        assertThat(FilterFormat.FRR.formatChange(filter, empty))
+                .contains("no bgp as-path access-list HOPPROOF-UPSTREAM")
+                .doesNotContain("permit");
+    }
+
+    @Test
     void theLargestFilterFitsTheSyntaxOfFrrAndSros() {
         RouteFilter filter = new RouteFilter(
                 true,
