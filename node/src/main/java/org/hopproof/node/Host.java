@@ -72,7 +72,7 @@ public final class Host implements Closeable {
         List<NetworkVerifier> networkVerifiers = new ArrayList<>();
         nodes = provers.getProvers().stream()
                 .map(prover -> {
-                    NetworkVerifier verifier = verifiers.createVerifier(prover.getAsn(), prover::findCommitted);
+                    NetworkVerifier verifier = verifiers.createVerifier(prover.getAsn(), prover::findOwnCommitment);
                     networkVerifiers.add(verifier);
                     return new Node(prover, verifier);
                 })

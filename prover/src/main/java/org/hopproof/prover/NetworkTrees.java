@@ -5,10 +5,13 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+import org.hopproof.core.commitment.OwnCommitment;
 import org.hopproof.core.path.Asn;
 import org.hopproof.core.policy.Policy;
 import org.hopproof.log.directory.NetworkKeys;
 import org.hopproof.prover.ProverStatus.State;
+import org.hopproof.prover.UnbuiltCommitment.LazyTree;
 import org.hopproof.prover.state.PolicyChanges;
 import org.hopproof.prover.state.StateDriver;
 import org.hopproof.prover.state.StateStatus;
@@ -26,6 +29,7 @@ import org.slf4j.LoggerFactory;
  * <pre>
  * pending       the tree of this host's last draft. It becomes current if the record shows its root
  * current       the tree of the record, while the directory has its root. If no draft has built it, the executor does
+ * unbuilt       what the verifier reads of the epochs that have arrived meanwhile
  * superseded    earlier current trees, for questions from mirrors that lag
  * </pre>
  */
@@ -58,6 +62,9 @@ final class NetworkTrees {
     private volatile CompletableFuture<Void> build = COMPLETED;
     private boolean isBuilding;
 
+    /** Newest first. An entry outlasts its use, so that a reader finds either it or its tree. */
+    private volatile List<UnbuiltCommitment> unbuilt = List.of();
+
     /** The root of a record whose tree has another. */
     private ByteString mismatchedRoot = ByteString.EMPTY;
 
@@ -78,6 +85,17 @@ final class NetworkTrees {
     /** Completes once no tree of a view before this call is being built. */
     CompletableFuture<Void> whenBuilt() {
         return build;
+    }
+
+    /** Takes no lock. */
+    @Nullable
+    OwnCommitment findUnbuilt(int epoch) {
+        for (UnbuiltCommitment candidate : unbuilt) {
+            if (candidate.getEpoch() == epoch) {
+                return candidate;
+            }
+        }
+        return null;
     }
 
     synchronized int countStoringRelays() {
@@ -134,10 +152,14 @@ final class NetworkTrees {
             // A restored record may reuse the number of any earlier epoch.
             current = null;
             superseded.clear();
+            unbuilt = List.of();
         } else if (current == null || !hasRootOf(current, record)) {
             followRecord(record, nowNanos);
         }
         superseded.removeIf(entry -> nowNanos - entry.sinceNanos >= RETENTION_NANOS);
+        if (!unbuilt.isEmpty() && !isBuilding && nowNanos - unbuilt.get(0).sinceNanos() >= RETENTION_NANOS) {
+            unbuilt = List.of();
+        }
         if (pending != null && (group.isReplaced() || nowNanos - pendingSinceNanos >= RETENTION_NANOS)) {
             pending = null;
         }
@@ -171,12 +193,36 @@ final class NetworkTrees {
         if (pending != null && hasRootOf(pending, record)) {
             replaceCurrent(pending, nowNanos);
             pending = null;
-        } else if (!isBuilding && !mismatchedRoot.equals(record.getCommitment().getRoot())) {
-            isBuilding = true;
-            CompletableFuture<Void> started = new CompletableFuture<>();
-            build = started;
-            group.buildTree(() -> buildCurrent(record, started), current == null ? null : started);
+        } else if (!mismatchedRoot.equals(record.getCommitment().getRoot())) {
+            // A host that starts serves nothing before its first tree.
+            LazyTree tree = current == null ? createLazyTree(record) : addUnbuilt(record, nowNanos);
+            if (!isBuilding) {
+                isBuilding = true;
+                CompletableFuture<Void> started = new CompletableFuture<>();
+                build = started;
+                group.buildTree(() -> buildCurrent(record, tree, started));
+            }
         }
+    }
+
+    private LazyTree createLazyTree(NetworkState record) {
+        NetworkKeys recordKeys = keys.get(0);
+        return new LazyTree(() -> buildTree(record, recordKeys));
+    }
+
+    private LazyTree addUnbuilt(NetworkState record, long nowNanos) {
+        UnbuiltCommitment last = unbuilt.isEmpty() ? null : unbuilt.get(0);
+        if (last != null && last.record() == record) {
+            return last.tree();
+        }
+        boolean isSameEpoch = last != null && last.record().getCommitment().equals(record.getCommitment());
+        LazyTree tree = last != null && isSameEpoch ? last.tree() : createLazyTree(record);
+        unbuilt = Stream.concat(
+                        Stream.of(new UnbuiltCommitment(record, States.getPolicy(record), tree, nowNanos)),
+                        unbuilt.stream().skip(isSameEpoch ? 1 : 0))
+                .limit(MAX_SUPERSEDED_COUNT)
+                .toList();
+        return tree;
     }
 
     private void replaceCurrent(@Nullable CommittedPolicy next, long nowNanos) {
@@ -191,10 +237,10 @@ final class NetworkTrees {
     }
 
     /** The tree before it stays current meanwhile. It answers only questions that cite its own epoch. */
-    private void buildCurrent(NetworkState record, CompletableFuture<Void> started) {
+    private void buildCurrent(NetworkState record, LazyTree tree, CompletableFuture<Void> started) {
         CommittedPolicy built = null;
         try {
-            built = buildTree(record, keys.get(0));
+            built = tree.getTree();
         } catch (RuntimeException e) {
             LOGGER.error("Cannot build the tree of {}", Asn.format(prover.getAsn()), e);
         }
@@ -225,6 +271,7 @@ final class NetworkTrees {
             group.submitChange(prover.getAsn(), PolicyChanges.requestEpoch());
         }
         mismatchedRoot = root;
+        unbuilt = List.of();
     }
 
     private ProverStatus computeStatus(StateView view, @Nullable NetworkState record) {

@@ -5,6 +5,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import org.hopproof.core.commitment.OwnCommitment;
 import org.hopproof.core.path.Asn;
 import org.hopproof.core.policy.Policy;
 import org.hopproof.log.client.LogView;
@@ -159,6 +160,12 @@ public final class Prover {
             }
         }
         return null;
+    }
+
+    /** Like {@link #findCommitted}, for the network's verifier, which can use an epoch before its tree is built. */
+    public @Nullable OwnCommitment findOwnCommitment(int epoch) {
+        CommittedPolicy committed = findCommitted(epoch);
+        return committed != null ? committed : trees.findUnbuilt(epoch);
     }
 
     /** Like {@link #findCommitted}, or the tree of a write in flight if {@code question} names its root. */

@@ -295,11 +295,7 @@ public final class ProverGroup implements QuestionHandler, Closeable {
         return driver.submitChange(asn, change);
     }
 
-    /** @param replacement completes with the tree if that replaces a served one; null otherwise */
-    void buildTree(Runnable task, @Nullable CompletableFuture<?> replacement) {
-        if (replacement != null) {
-            dispatcher.awaitTree(replacement);
-        }
+    void buildTree(Runnable task) {
         executor.execute(TaskGuard.guardTask(task));
     }
 

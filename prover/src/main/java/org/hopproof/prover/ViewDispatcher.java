@@ -1,13 +1,9 @@
 package org.hopproof.prover;
 
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import org.hopproof.log.client.LogClient;
 import org.hopproof.log.directory.Directory;
@@ -21,18 +17,11 @@ import org.jspecify.annotations.Nullable;
 /** Puts the views of each sync into effect at a host's provers. Thread-safe as a listener of one driver. */
 @SuppressWarnings("ReferenceEquality") // An unchanged record or directory is the same object.
 final class ViewDispatcher implements StateDriver.Listener {
-    /**
-     * How long the mirror withholds a sync while the host builds the trees of other hosts' epochs. A verifier that sees
-     * its own epoch without the tree can decide no route.
-     */
-    private static final long TREE_WAIT_MILLIS = 100;
-
     private final List<Prover> provers;
     private final Int2ObjectMap<Prover> proverByAsn;
     private final LogClient client;
     private final FileUpdater fileUpdater;
     private final AtomicLong credentialVersion = new AtomicLong();
-    private final Queue<CompletableFuture<?>> awaitedTrees = new ConcurrentLinkedQueue<>();
 
     private volatile KeyDirectory keyDirectory;
     private volatile boolean haveKeysChanged = true;
@@ -57,11 +46,6 @@ final class ViewDispatcher implements StateDriver.Listener {
 
     long getCredentialVersion() {
         return credentialVersion.get();
-    }
-
-    /** Makes the end of the present sync wait briefly for {@code tree}. */
-    void awaitTree(CompletableFuture<?> tree) {
-        awaitedTrees.add(tree);
     }
 
     @Override
@@ -106,13 +90,6 @@ final class ViewDispatcher implements StateDriver.Listener {
             haveKeysChanged = false;
             client.setHostedKeys(listHostedKeys());
         }
-        List<CompletableFuture<?>> trees = new ArrayList<>();
-        for (CompletableFuture<?> tree = awaitedTrees.poll(); tree != null; tree = awaitedTrees.poll()) {
-            trees.add(tree);
-        }
-        CompletableFuture.allOf(trees.toArray(CompletableFuture<?>[]::new))
-                .completeOnTimeout(null, TREE_WAIT_MILLIS, TimeUnit.MILLISECONDS)
-                .join();
     }
 
     /** A register that lists this host admits it under any key. */

@@ -21,6 +21,7 @@ import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
+import org.hopproof.core.commitment.OwnCommitment;
 import org.hopproof.core.policy.Policy;
 import org.hopproof.log.client.LogMirror;
 import org.hopproof.log.client.LogView;
@@ -81,6 +82,34 @@ class StandbyTest extends ProverTestBase {
         second.syncLog();
 
         assertThat(fixture.verifyReply(second.sendQuestion(1, 3))).isTrue();
+    }
+
+    @Test
+    void verifierHasEachEpochOfAnotherHostBeforeItsTreeIsBuilt() {
+        CompletableFuture<Void> release = new CompletableFuture<>();
+        for (int thread = 0; thread < Runtime.getRuntime().availableProcessors(); thread++) {
+            second.group.buildTree(release::join);
+        }
+        try {
+            for (Policy policy :
+                    List.of(withProviders(1, 3), withProviders(1, 4), new Policy(1, asns(4), NONE, asns(5)))) {
+                int epoch = first.getProver(1).setPolicy(policy).join();
+                second.group.getMirror().syncNow().join();
+                OwnCommitment own = second.getProver(1).findOwnCommitment(epoch);
+
+                assertThat(second.getProver(1).findCommitted(epoch)).isNull();
+                assertThat(own.policy()).isEqualTo(policy);
+                assertThat(own.hasRoot(fixture.log.getDirectory().getRoot(0))).isTrue();
+                assertThat(own.createOpening(3))
+                        .isEqualTo(first.getProver(1).getCurrent().createOpening(3));
+            }
+            assertThat(second.getProver(1).findOwnCommitment(2).policy()).isEqualTo(withProviders(1, 3));
+        } finally {
+            release.complete(null);
+        }
+        second.syncLog();
+        assertThat(second.getProver(1).getPolicy().customers()).containsExactly(5);
+        assertThat(fixture.verifyReply(second.sendQuestion(1, 4))).isTrue();
     }
 
     @Test

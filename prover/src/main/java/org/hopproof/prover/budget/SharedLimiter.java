@@ -211,7 +211,7 @@ public final class SharedLimiter {
             return;
         }
         if (!(isDisclosure && pendingDisclosures.containsKey(subject))) {
-            if (areDisclosuresExhausted()) {
+            if (areDisclosuresExhausted(pendingDisclosures.size())) {
                 admission.refusal = Refusal.BUDGET_EXCEEDED;
             } else if (!disclosures.isPayer || isOverdue(pendingDisclosures)) {
                 admission.refusal = Refusal.UNAVAILABLE;
@@ -225,10 +225,10 @@ public final class SharedLimiter {
         }
     }
 
-    private boolean areDisclosuresExhausted() {
+    private boolean areDisclosuresExhausted(int pendingCount) {
         return isRecordFull
                 || state.getLedger().getAreDisclosuresLost()
-                || disclosedSubjects.length + pendingDisclosures.size() >= disclosures.threshold;
+                || disclosedSubjects.length + pendingCount >= disclosures.threshold;
     }
 
     /** Submits {@code change} unless {@code subject} is pending, and makes the answer wait for its record. */
@@ -279,35 +279,39 @@ public final class SharedLimiter {
     }
 
     /** A querier has the same reserve as all together, but always enough charges for the questions of one route. */
-    private boolean isExhausted(int bucket) {
+    private int computeThreshold(int bucket) {
         int reserve = limits.computeChargeLimit() - charges.threshold;
-        int threshold = bucket == ALL_QUERIERS
+        return bucket == ALL_QUERIERS
                 ? charges.threshold
                 : Math.max(BudgetSettings.MIN_CHARGE_LIMIT, limits.computeQuerierChargeLimit() - reserve);
-        return countSpent(bucket) >= threshold;
     }
 
-    private int countSpent(int bucket) {
+    private boolean isExhausted(int bucket) {
         long pendingCount = pendingCharges.values().stream()
                 .filter(pending -> bucket == ALL_QUERIERS || pending.querier == bucket)
                 .count();
-        long remainingMillis = refillEnds.getOrDefault(bucket, 0L) - ledgerMillis;
-        return Ledgers.countSpent(Ledgers.getChargeLimit(limits, bucket), remainingMillis) + (int) pendingCount;
+        return countRecorded(bucket) + pendingCount >= computeThreshold(bucket);
     }
 
+    private int countRecorded(int bucket) {
+        long remainingMillis = refillEnds.getOrDefault(bucket, 0L) - ledgerMillis;
+        return Ledgers.countSpent(Ledgers.getChargeLimit(limits, bucket), remainingMillis);
+    }
+
+    /** Like the report, it shows the record without the pending charges, so that it agrees with other hosts. */
     synchronized Status getStatus() {
         boolean hasDisclosureLimit = limits.disclosureLimit() != null;
         if (isOverdue(pendingCharges) || isOverdue(pendingDisclosures)) {
             return Status.CHECKPOINT_OVERDUE;
-        } else if ((hasDisclosureLimit && areDisclosuresExhausted())
-                || (limits.guessLimit() > 0 && sharedRefusal == Refusal.BUDGET_EXCEEDED)) {
+        } else if ((hasDisclosureLimit && areDisclosuresExhausted(0))
+                || (limits.guessLimit() > 0 && (isRecordFull || countRecorded(ALL_QUERIERS) >= charges.threshold))) {
             return Status.EXHAUSTED;
         } else if (hasDisclosureLimit && isNearLimit(disclosedSubjects.length, disclosures.threshold)) {
             return Status.NEAR_LIMIT;
         } else if (limits.guessLimit() == 0) {
             return Status.TOKENS_ONLY;
         }
-        return isNearLimit(countSpent(ALL_QUERIERS), charges.threshold) ? Status.NEAR_LIMIT : Status.OPEN;
+        return isNearLimit(countRecorded(ALL_QUERIERS), charges.threshold) ? Status.NEAR_LIMIT : Status.OPEN;
     }
 
     private static boolean isNearLimit(long count, long limit) {
@@ -326,14 +330,15 @@ public final class SharedLimiter {
                 Labels.format(getStatus()),
                 limits,
                 state.getBudget().hasLimitsOverride(),
-                Math.min(charges.threshold, countSpent(ALL_QUERIERS)) * BudgetSettings.GUESSES_PER_CHARGE,
+                Math.min(charges.threshold, countRecorded(ALL_QUERIERS)) * BudgetSettings.GUESSES_PER_CHARGE,
                 charges.threshold * BudgetSettings.GUESSES_PER_CHARGE,
                 disclosedSubjects.length,
                 refusedCount,
                 subjectsByQuerier.entrySet().stream()
                         .map(querier -> new BudgetReport.Querier(
                                 querier.getKey(),
-                                exhaustedQueriers.contains(querier.getKey().intValue()),
+                                countRecorded(querier.getKey().intValue())
+                                        >= computeThreshold(querier.getKey().intValue()),
                                 querier.getValue().stream().sorted().toList()))
                         .toList(),
                 state.getBudget().getBlockedQueriersList().stream()

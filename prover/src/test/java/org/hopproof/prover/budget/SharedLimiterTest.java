@@ -1,6 +1,7 @@
 package org.hopproof.prover.budget;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
 import static org.hopproof.prover.budget.TestQuestions.askQuestion;
 import static org.hopproof.prover.budget.TestQuestions.askWithToken;
 
@@ -122,6 +123,22 @@ class SharedLimiterTest {
         hosts.get(0).applyChange(AccessChanges.setLimits(null));
 
         assertThat(limiters.get(0).createReport(0).spentGuessCount()).isEqualTo(BudgetSettings.GUESSES_PER_CHARGE);
+    }
+
+    @Test
+    void reportCountsOnlyTheChargesThatItLists() {
+        startHosts(1, new BudgetSettings(4, 16, null));
+        askQuestion(limiters.get(0), 7, 500, true);
+        BudgetReport pending = limiters.get(0).createReport(0);
+        hosts.get(0).runUntilIdle();
+        BudgetReport recorded = limiters.get(0).createReport(0);
+
+        assertThat(List.of(pending, recorded))
+                .extracting(
+                        BudgetReport::spentGuessCount,
+                        report -> report.queriers().size(),
+                        BudgetReport::parseStatus)
+                .containsExactly(tuple(0, 0, Status.OPEN), tuple(4, 1, Status.EXHAUSTED));
     }
 
     @Test
