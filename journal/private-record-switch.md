@@ -1,65 +1,86 @@
-# What the switch to the private record needs
+# Switching the hosts to the private record
 
-`prover.state`, `prover.migration` and `budget.SharedLimiter` are complete and tested, and nothing calls them. [private-record.md](private-record.md)
-has their design. Do these steps in order; 1 to 3 must land together.
+A model did this work. [private-record.md](private-record.md) has the protocol's decisions, and the [manual](../docs/developer/private-record.md) the result.
 
-## 1. Run the driver in `ProverGroup`
+**Problem.** The record's state machine existed, and nothing called it. The provers, the mirror and the budget had to follow its views, and the protocol between hosts
+had to go. `prover` had 15,962 lines in 0.4.0, and has 7,884 outside `migration`.
 
-| Supply | From |
+## Decisions
+
+| Question | Rejected | Chosen |
+|---|---|---|
+| Who runs the sync | The driver, with a passive mirror: relays need the loop too, so it would exist twice | `LogMirror`, with the driver as its subscriber under one lock. Provers get each sync before verifiers do, so no check on the answer path compares the two, and `AnswerCheck` is gone |
+| A fork | Continue from an empty directory, and drop the verifier's answers. The transport, the host's own relay and the verifier all cache by directory index, and the route publisher would take its lost route for a second process with its key | The node restarts itself in its process. Routers reconnect, after an outage in which all their verdicts were stale anyway |
+| The verifier, while the tree of another host's epoch is built | **Tried:** withhold the sync for up to 100 ms. In a cold JVM the tree took longer, and the independent promise check saw every watched route turn unknown, which releases proven leaks. Waiting without a limit would make each hub a barrier for its host | Verdicts need only the record's policy and root. Only evidence builds or awaits the tree |
+| A live question about an epoch that the host lacks | **Tried:** sync and wait up to 40 ms. See below | Start a sync, and refuse at once if the network has another host. A sync that brings nothing blocks further ones for one interval, so invented epochs at most double a host's syncs |
+| The host's key | In the data directory, as before: a lost disk would then need the recovery key | Beside `node.toml`, with the pre-shared key. `key_directory` separates two nodes that share that directory |
+| A neighbor that was listed a moment ago | A sync before every change, as 0.4.0 had: one more round trip | Sync and plan again only if the new epoch would lack that neighbor's leaf |
+| How long an epoch waits for a relay | 5 s: a relay silently drops the offer of a host that it does not know yet, and the offer is repeated after 4 s | 10 s |
+| Pending charges in a report | **Tried:** count them. The report then showed more spent than it listed | Only the record |
+
+## The open cases of the protocol
+
+| Case | Result |
 |---|---|
-| `NetworkOrigin`s | `AccessFile.listOrigins()`. While `node.db` exists, `OldHost.load(...).listImports(...)` instead; take `DataDirectoryLock` first |
-| `CommitmentScheme` | A `TieredTree` of the record, as in `RecordChangeBenchmark`. Keep the tree by root, so that the view does not build it again, and answer from it if a question names that root |
-| `Listener.publishBundle` | `NetworkBundles`. It must fail after a timeout |
-| `Listener.applyView` | Per network: `SharedLimiter.applyRecord`, `Budget.setState(BudgetState.fromRecord(...))`, the tree of `view.cached()`, credentials, enforcement. Build other hosts' trees off the driver's thread |
-| The client's keys | `setHostedKeys` with `States.listKeys` of the cached or first record. A network without either needs only its ASN, as in `createForWriter` |
+| The log loses a change, its host's disk is old, and that host writes past the lost counter | A write id lists the host's last four runs, about 11 bytes each. The other host now reports a conflict, unless the writer has written in five runs since |
+| Every replica loses a ciphertext, and the hosts that have it see no difference | Replicas report the loss to those hosts too. They keep serving, and write the record again |
+| A charge is recorded after `guess_limit` became 0 | It keeps the price at which it was admitted |
+| A removed host can show one pending charge that is never paid | **Stays.** A removal could pay for it, but each `standby join` and `restore` replaces a writer, and would spend an eighth of the default budget. A crash has the same leak |
+| The importer cannot see that the old committer's disk lacks a customer | **Stays.** The old log has no trace of it |
 
-- Answer only while `StateView.isServable`, and accept credentials while `isCurrent`. In `CONFLICT`, `COMMITMENT_LOST` and before the first record, the
-  operator must still authenticate: use `view.cached()`, the first record, or `NetworkImport.readStoredState()`.
-- The log's `Commit` has no format or shape yet. Add them in `CommandPlanner.planCommands`; the record's `Commitment` has both. An imported
-  record always commits, because its commitment has format 1.
-- **The driver has its own sync loop.** Merge it with `LogMirror`, or a host syncs twice and its verifier can lag behind an acknowledged change. After a fork the
-  driver starts again from an empty directory; the verifier must then drop its answers.
-- One network without a known hash (not admitted, or removed) makes the client send the whole list of queries in each sync. That matters only for a host of thousands.
-- Once a network's record lists the host under its own key, write its `AccessFile` entry without a first record. When all have one, move `node.db`, `ledger/` and
-  `settings.json` aside: they hold keys that a later rotation should end.
+The first three have tests that failed before. Seeds 22,000 to 23,999 of the simulation pass afterwards. The runs' ids shift its random numbers, so the seed that did not converge is no longer the same run.
 
-## 2. `Budget`
+## The time of a change
 
-Replace `Limiter` by `SharedLimiter`, with `CompletableFuture.delayedExecutor` of 1 s. `chargeQuestion` and `getNeighbors` are the same; `countDisclosure`
-and `createReport` lose a parameter. The limits are `States.getLimits`. The statuses `ledger_lost` and `ledger_failed` go. Lookup tokens take `first_epoch`
-from the bundle's `lookup_entries`.
+`bench changes`, one run each, with every process and the client on 10 cores of a machine whose other cores were busy. Each change has a new TLS connection, and an epoch waits for a relay to store its bundle.
+There is no network delay. Cells are the median and the slowest, in ms. No change failed or was lost.
 
-## 3. Commands
+| | 40,000 networks, 2 hosts | 12,000, each on both hosts (load average 170) | Goal |
+|---|---|---|---|
+| A stub's customer | 24, 154 | 43, 142 | 50 at the median |
+| A stub's provider | 32, 138 | 40, 143 | 50 |
+| The hub's customer (6,402 and 1,922 neighbors) | 35, 169 | 33, 113 | 500 |
+| The hub's peer, 6 changes | 92, 228 | 55, 57 | 500 |
+| 100/s of stubs' providers | 78, 288 | 79, 239 | Each within 1,000 |
+| 100/s of the hub's customers | 166, 392 | 176, 401 | The same |
+| 100/s of stubs beside those | 82, 250 | 107, 298 | The same |
 
-| Command | Change |
-|---|---|
-| `init`, a lab's provisioning | `States.create`, `PolicyChanges.replacePolicy`, `AccessFile.Network.ofNew`; for a recovery key `AccessFile.generateKey` and `HostChanges.putWriter` |
-| `policy set`, `add`, `remove`, `history`, `rollback`; `sealing`; the claim | `PolicyChanges`. `VersionMismatchException` is HTTP 409, `ChangeFailedException` 503, and `--force` is `Change.withForce` |
-| `rotate`, `tokens rotate`, `budget` | `AccessChanges`, `Ledgers.resetBudget`. Nothing is queued for a stopped node any more: such a command runs a driver with the host's key |
-| `rotate all` | Both credentials, `closeBudget` and `moveNetwork`, joined by `andThen`; before an import, `NetworkImport.withRevocation` |
-| `standby add`, `join`, `remove` | `HostChanges.addHost` of a generated key; `replaceHost`, by a driver with that key and no `hostLimits`; `removeHost` |
-| `restore`, `move` | `moveNetwork` or `addHost`, by a driver with the recovery key. For an old backup: import it if the register is absent, and else use `WriterKey.deriveRecoveryIdentity` |
-| `backup` | The recovery key's `AccessFile` with the configuration, in a new format 5 |
-| New: create a recovery key; import at a standby; resolve a conflict | `setRecoveryKey`; `NetworkImport.withTakeover`; `StateDifferences` and `Change.resolveConflict`. Name the commands in `StateStatus` |
-| `enforcement` | `EnforcementChanges`. `router` converts `ExemptionRule`, and loses its string keys |
-| `status` | `StateView.describeStatus`, `NetworkImport.listWarnings`, `StateDriver.findCacheFailure`, and a warning without a recovery key |
+**A hub cannot commit many epochs.** A relay takes 64 MB of one network's bundles ahead of their roots, and then 128 KB/s. By that arithmetic a bundle of 8,192 entries passes about 19 times, and then once in 26 s; further unforced changes
+fail after 10 s. An early version of the benchmark forced 100 changes a second of the hub's peers, and all were acknowledged within 1 s, but most of those epochs cannot have had a bundle.
 
-A command that removes its own key and loses the response gets an indeterminate failure. `standby join` must then try the new key.
+On a host of 10,000 networks, the mirror's thread used more CPU than the trees. Half of that is the list of queries, which each sync builds anew. With standbys, any write of another host also makes the next sync send
+the whole list, about 40 bytes a network. A host of one network has neither cost, so both were left.
 
-## 4. Delete
+## Live questions while a host learns an epoch
 
-Port each known issue's scenario as a black-box test first.
+A standby commits, and a querier that syncs at once asks the first host. The figures are for 50 stubs; the hub's were within 2 ms of them at the median.
 
-| Package | Keep |
-|---|---|
-| `prover` | `AnswerCheck`, `BundleBuilder`, `CommittedPolicy`, `EpochSet`, `KeyDirectory`, `NetworkBundles`, `NetworkHost`, `OpeningQueue`, `QuestionCounters`, `Responder`, `SealingStatus`, `ProverStatus`, `ProverUnavailableException`, and about half of `Prover`, `ProverGroup` and `NetworkTrees` |
-| `prover.budget` | `Admission`, `AsnSet`, `Budget`, `BudgetReport`, `BudgetSettings`, `BudgetState` (move `decode` to `migration`), `KeyedHash`, `LinkTokenList`, `SharedLimiter`, `Tokens` |
-| `prover.store` | `Access`, `Credentials`, `DataDirectoryLock`, `Provisioning`, and `Backup`'s encryption, which `OldBackup` should then share |
-| `prover.replication` | Nothing |
+| | Median | Slowest | Unanswered |
+|---|---|---|---|
+| Wait up to 40 ms for the sync and the tree (40,000 networks, busy cores) | 40.3 ms | 47 ms | 0 |
+| Refuse at once (12,000 networks) | 2.7 ms | 8 ms | 0 |
+| The same question 250 ms later | 1.4 ms | 4 ms | 0 |
 
-That leaves an estimated 7,300 lines outside `migration`, of which 4,100 are new. The importer needs `CommitmentTree` of format 1, and the directory's ledger
-sequence numbers, committer and binding count.
+The guess had been that a sync and a tree fit 40 ms. They did not even on loopback, and a real log is farther away than the other host. So such a question loses one round trip, or two if it meets both other hosts first.
+If the writer has died, it is unanswered until the sync and the tree. Sealed answers are not affected.
 
-## 5. Measure
+## The start of a lab
 
-What live questions lose while another host builds the tree of a new epoch, and the time of a change with its bundle.
+`lab up` of 12,000 networks on 4 hosts and 10 cores, without a warm-up. Rows that share a run were timed in turn.
+
+| | Wall, s | CPU of a host, s | Of a replica, s |
+|---|---|---|---|
+| 0.4.0 | 20, 20 | 23 to 24 | 8 to 11 |
+| The record | 26, 29 | 29 to 32 | 14 to 23 |
+| With a standby: 0.4.0, and the record | 32; 40 | 49; 54 | 8 to 12; 18 to 31 |
+| A later run of the record | 33, 32 | 34 to 35 | 21 to 23 |
+| With no extra syncs during a backlog of writes, and derived keys reused | 31, 30 | 32 to 33 | 18 to 23 |
+
+So a lab starts about a third slower than in 0.4.0, and is bound by CPU. In a profile with standbys, the threads that plan writes spent 40% on X25519 for peers, 26% on trees and 21% on wrapping the records' keys. A standby's
+binding is a second write for each network. Decrypting the host's own writes is a few percent, and was kept as a check of what it has sent.
+
+## Next
+
+- The mirror has one sync in flight, so an acknowledgement can wait for a periodic read through a slow relay, and a write can delay that read. Neither was measured across continents.
+- The relays' rate limit could tell the host, which would then fail at once and name the time to wait.
+- `federation show` still calls the host in the directory's old committer slot the committer.

@@ -1,7 +1,7 @@
 # The host's side of the private record
 
-A model designed and wrote this code, and its simulation. No node uses it yet; [private-record-switch.md](private-record-switch.md)
-lists what that needs.
+A model designed and wrote this code, and its simulation. [private-record-switch.md](private-record-switch.md) records how the nodes came to use it,
+and which of the limits below were closed then.
 
 ## Problem
 

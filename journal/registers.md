@@ -1,7 +1,7 @@
 # Registers at the replicas
 
-**Problem.** A network's private state is to become one encrypted record that the log replaces by compare-and-swap. The replicas serve that now, and no
-host uses it yet. The rules are in the comment of the package `log.register`. The risks were 256 MB of ciphertexts beside a Raft snapshot that is one array,
+**Problem.** A network's private state is to become one encrypted record that the log replaces by compare-and-swap. The replicas serve that; the
+[hosts followed](private-record-switch.md). The rules are in the comment of the package `log.register`. The risks were 256 MB of ciphertexts beside a Raft snapshot that is one array,
 and new ways for members to observe each other.
 
 ## Decisions
