@@ -66,8 +66,8 @@ final class SendRate {
         peakServedPerSecond =
                 Math.max(servedCount / seconds, peakServedPerSecond * Math.exp(-seconds / MEMORY_SECONDS));
         if (!isLimited() && refusedCount / seconds > MAX_REFUSALS_PER_SECOND) {
-            limitPerSecond = peakServedPerSecond + PROBE_PER_SECOND;
             growth = 0;
+            limitPerSecond = computeLimit(seconds);
             tokenCount = 0;
             refillNanos = nowNanos;
             exhaustedNanos = nowNanos;
@@ -75,11 +75,17 @@ final class SendRate {
             limitPerSecond = 0;
         } else if (isLimited()) {
             growth = refusedCount > 0 ? 0 : Math.max(MIN_GROWTH, Math.min(MAX_GROWTH, 2 * growth));
-            limitPerSecond = peakServedPerSecond * (1 + growth) + PROBE_PER_SECOND;
+            limitPerSecond = computeLimit(seconds);
         }
         periodStartNanos = nowNanos;
         servedCount = 0;
         refusedCount = 0;
+    }
+
+    /** Further refusals show a backlog, as after a pause of the node, which must drain before anything is in time again. */
+    private double computeLimit(double seconds) {
+        double excessPerSecond = Math.max(0, refusedCount / seconds - MAX_REFUSALS_PER_SECOND);
+        return Math.max(0, peakServedPerSecond * (1 + growth) - excessPerSecond / 2) + PROBE_PER_SECOND;
     }
 
     /** Takes the token for one route, if one is left from the last {@link #refillTokens}. */
