@@ -29,6 +29,9 @@ final class SendRate {
     /** The work that a node queues for a session that it has had to refuse. */
     private static final double BURST_SECONDS = 0.03;
 
+    /** Consecutive routes share their paths and their pages at the node, so every third route would cost it far more than a third. */
+    private static final int MIN_RUN_LENGTH = 512;
+
     private static final double NANOS_PER_SECOND = TimeUnit.SECONDS.toNanos(1);
 
     private long periodStartNanos;
@@ -41,6 +44,7 @@ final class SendRate {
 
     private double growth;
     private double tokenCount;
+    private boolean isInRun;
     private long refillNanos;
     private long exhaustedNanos;
 
@@ -90,7 +94,8 @@ final class SendRate {
 
     /** Takes the token for one route, if one is left from the last {@link #refillTokens}. */
     boolean takeToken() {
-        if (tokenCount < 1) {
+        isInRun = tokenCount >= (isInRun ? 1 : MIN_RUN_LENGTH);
+        if (!isInRun) {
             exhaustedNanos = refillNanos;
             return false;
         }
