@@ -6,15 +6,18 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** The node is a model in which a refusal costs 40% of a verdict, and refusals come first. Rates are per millisecond. */
+/** The node is a model with a queue, in which a refusal costs 40% of a verdict, and refusals come first. Rates are per millisecond. */
 class SendRateTest {
     private static final long MILLI_NANOS = 1_000_000;
     private static final int TICK_MILLIS = 50;
+    private static final int QUEUE_MILLIS = 30;
     private static final double REFUSAL_COST = 0.4;
 
     private final SendRate rate = new SendRate(0);
     private long nowMillis;
     private long deferredCount;
+    private int queuedCount;
+    private double spareWork;
 
     /** Returns the mean rate that the node has served. */
     private double offerRoutes(int offeredRate, int capacity, int millis) {
@@ -28,9 +31,13 @@ class SendRateTest {
                 sentCount++;
             }
             deferredCount += offeredRate - sentCount;
-            int servedCount =
-                    (int) Math.min(sentCount, Math.max(0, (capacity - REFUSAL_COST * sentCount) / (1 - REFUSAL_COST)));
-            for (int index = 0; index < sentCount; index++) {
+            int refusedCount = Math.max(0, queuedCount + sentCount - QUEUE_MILLIS * capacity);
+            queuedCount += sentCount - refusedCount;
+            spareWork = Math.min(spareWork, 0) + capacity - REFUSAL_COST * refusedCount;
+            int servedCount = (int) Math.max(0, Math.min(queuedCount, spareWork));
+            spareWork -= servedCount;
+            queuedCount -= servedCount;
+            for (int index = 0; index < servedCount + refusedCount; index++) {
                 rate.recordResult(index >= servedCount, nowMillis / TICK_MILLIS * TICK_MILLIS * MILLI_NANOS);
             }
             servedTotal += servedCount;
