@@ -70,8 +70,8 @@ public final class LargeRouterBench {
     private static final int SMALL_ROUTER_RATE = 50;
     private static final int UNLIMITED_RATE = Integer.MAX_VALUE;
 
-    /** The status of thousands of routers costs the node milliseconds. */
-    private static final Duration STATUS_INTERVAL = Duration.ofMillis(50);
+    /** The status of thousands of routers costs the node 40 ms, so a long wait asks for it less and less often. */
+    private static final Duration STATUS_INTERVAL = Duration.ofSeconds(1);
 
     private static final long QUIET_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
@@ -196,7 +196,7 @@ public final class LargeRouterBench {
             long startNanos = runPhase("tables", sessions, List.of(small));
             long loadedBytes = readResidentBytes();
             events.stop();
-            // Only now, since these sessions send no KEEPALIVE.
+            // Only now, since an idle session sends no KEEPALIVE.
             Session valid = connect(incident, leakSize, UNLIMITED_RATE);
             Feed leakFeed = new Feed(valid.feed.channel, incident.encoded, leakSize, 2 * leakSize, UNLIMITED_RATE);
             runPhase("valid", List.of(valid), List.of());
@@ -292,7 +292,7 @@ public final class LargeRouterBench {
                 }
             }
             long routeCount = LongStream.of(expectedCounts).sum();
-            long endNanos = waitForVerdicts(BmpTransfer.sumCounts(before) + routeCount);
+            long endNanos = waitForVerdicts(awaited, BmpTransfer.sumCounts(before) + routeCount);
             ResourceUsage usage = meter.stop(endNanos - startNanos);
             VerifierStatistics after = readCounts();
             long leakCount = after.provenLeaks() - before.provenLeaks();
@@ -313,8 +313,11 @@ public final class LargeRouterBench {
         }
 
         /** Returns when the node had {@code verdictCount} verdicts and had returned its last route, once it is quiet. */
-        private long waitForVerdicts(long verdictCount) throws IOException {
+        private long waitForVerdicts(List<Session> sessions, long verdictCount) throws IOException {
             long decidedNanos = Polling.waitForValue("the verdicts", Transfer.TIMEOUT, STATUS_INTERVAL, () -> {
+                if (isBgp()) {
+                    sender.sendKeepalives(sessions.stream().map(Session::feed).toList());
+                }
                 sender.discardInput();
                 return BmpTransfer.sumCounts(readCounts()) >= verdictCount
                         ? Optional.of(System.nanoTime())

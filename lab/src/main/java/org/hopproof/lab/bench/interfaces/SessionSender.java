@@ -1,5 +1,7 @@
 package org.hopproof.lab.bench.interfaces;
 
+import org.hopproof.formats.bgp.ByteWriter;
+import org.hopproof.formats.bgp.MessageHeader;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.StandardSocketOptions;
@@ -19,6 +21,7 @@ final class SessionSender implements AutoCloseable {
     /** A router collects its updates for this long. The wait counts toward their latency. */
     private static final long WRITE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
+    private static final long KEEPALIVE_NANOS = TimeUnit.SECONDS.toNanos(10);
     private static final int MAX_WRITE_BYTES = 1 << 18;
 
     /** The routes of {@code table} from {@code startIndex} to {@code endIndex}, exclusive, on one connection. */
@@ -102,6 +105,19 @@ final class SessionSender implements AutoCloseable {
         return startNanos;
     }
 
+    /** Writes a BGP KEEPALIVE to each of the complete {@code feeds} whose last write is long ago. */
+    void sendKeepalives(List<Feed> feeds) throws IOException {
+        ByteWriter message = new ByteWriter();
+        MessageHeader.finishMessage(message, MessageHeader.startMessage(message, MessageHeader.KEEPALIVE));
+        for (Feed feed : feeds) {
+            if (System.nanoTime() - feed.nextWriteNanos > KEEPALIVE_NANOS) {
+                feed.nextWriteNanos = System.nanoTime();
+                // A full socket takes none of it, and has input for the node anyway.
+                feed.channel.write(ByteBuffer.wrap(message.copyBytes()));
+            }
+        }
+    }
+
     /** Returns the number of routes whose messages {@code feed} has written in full. */
     static int countWrittenRoutes(Feed feed) {
         int index = feed.startIndex;
@@ -119,7 +135,7 @@ final class SessionSender implements AutoCloseable {
             int length;
             while ((length = channel.read(discarded.clear())) > 0) {
                 // A KEEPALIVE is no returned route.
-                lastReadNanos = length > 19 ? System.nanoTime() : lastReadNanos;
+                lastReadNanos = length > MessageHeader.LENGTH ? System.nanoTime() : lastReadNanos;
             }
             if (length < 0) {
                 throw new IOException("the node has closed the session from " + channel.getLocalAddress());
