@@ -1,7 +1,5 @@
 package org.hopproof.lab.bench.interfaces;
 
-import org.hopproof.formats.bgp.ByteWriter;
-import org.hopproof.formats.bgp.MessageHeader;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.StandardSocketOptions;
@@ -13,6 +11,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import org.hopproof.formats.bgp.ByteWriter;
+import org.hopproof.formats.bgp.MessageHeader;
 import org.hopproof.net.Address;
 import org.hopproof.router.synthetic.EncodedTable;
 
