@@ -8,6 +8,8 @@ In 0.4.0 the verifier's bookkeeping took 5.6 of a question's 14.3 µs, against 0
 **The goals for speed are missed.** A cold question's bookkeeping fell by about 30% where memory is slow, and by 0.6 to 0.8 µs in a lab on an idle machine; the goal needs 77%.
 Where the tables fit the processor's caches it gained nothing, and **the highest rate of the whole system has not risen.** The goal for memory is met, in one process.
 
+[verifier-instructions.md](verifier-instructions.md) continues this, and corrects its diagnosis.
+
 ## Method
 
 A throwaway harness drove one event loop of the real verifier in virtual time, at 40,000 networks, with the hash and the cipher replaced by stubs that only read their inputs.

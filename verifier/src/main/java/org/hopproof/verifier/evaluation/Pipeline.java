@@ -34,13 +34,14 @@ import org.slf4j.LoggerFactory;
  * OutcomeBatch opens and checks the answers, and wakes the waiters. A waiter of another event loop is sent to that loop.
  *
  * A waiting path keeps its citations in its record, and each answer that proves a hop is added to them. If that has happened for all
- * its questions, under one view, the last answer decides it with no further step. That is the case for nine of ten paths.
+ * its questions, under one view, the last answer decides it with no further step.
  *
  * Results are delivered under no lock.
  *
  * A load that misses the core's caches takes about 200 ns, and a core overlaps about 16 that are independent. So a stage
  * begins with one short loop over its batch for each level of dependent loads. Java has no prefetch instruction: a prefetch
- * is a load whose value is added to a field. See journal/verifier-tables.md.
+ * is a load whose value is added to a field. Otherwise the stages are bound by their
+ * instructions. See journal/verifier-instructions.md.
  */
 /** Takes the paths of one event loop to their results. Confined to that loop. */
 public final class Pipeline implements Waiters {
