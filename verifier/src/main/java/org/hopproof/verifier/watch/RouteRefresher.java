@@ -80,9 +80,6 @@ final class RouteRefresher {
     /** The time from an expiry to its deadline. Any scan that is this close to its deadline is overdue. */
     static final int EXPIRY_SCAN_MILLIS = DEADLINE_MILLIS - WatchScheduler.OLD_VERDICT_LIFETIME_MILLIS;
 
-    /** A host stops opening its commitment at most 20 s after a change that it may have missed. */
-    private static final int LOST_COMMITMENT_SCAN_MILLIS = DEADLINE_MILLIS - 20_000;
-
     private static final int STALE_LOG_SCAN_MILLIS = DEADLINE_MILLIS - (int) LogView.USABLE_MILLIS;
 
     /** A scan joins a running one at most this often, which bounds their number. */
@@ -408,7 +405,7 @@ final class RouteRefresher {
             refreshAllPaths(STALE_LOG_SCAN_MILLIS);
             Objects.requireNonNull(waitingChanges).includesStaleLog = true;
         } else if (snapshot != lastSnapshot) {
-            refreshAllPaths(snapshot == null ? LOST_COMMITMENT_SCAN_MILLIS : DEADLINE_MILLIS);
+            refreshAllPaths(DEADLINE_MILLIS);
         }
         if (snapshot != lastSnapshot && lastSnapshot != null) {
             recordOwnChange(lastSnapshot.getPolicy(), lastSyncMillis);
