@@ -16,7 +16,7 @@ Unlike then, it ran with the daemons' `PerMethodTrapLimit=0`. The machine was a 
 The VM has no hardware counters, and timings of separate processes differed by 20%. So a throwaway JVMTI agent set the processor's trap flag for 100 to 400 updates, recorded each address, and mapped it to its inlined frames.
 A step takes 20 µs. The counts include about 600 instructions of the harness, and vary by a few percent with the window and the compiler's choices.
 
-I had estimated 8,500 instructions from the source, and planned for 2,900. Both were a third of the truth:
+I had estimated 8,500 instructions from the source, and planned for 2,900. Both were far too low:
 
 | Construct, as C2 compiles it without uncommon traps | Instructions |
 |---|---|
@@ -26,7 +26,7 @@ I had estimated 8,500 instructions from the source, and planned for 2,900. Both 
 | Entering a counted loop, with its pre-loop and post-loop | About 60, so most of a loop over five hops |
 | Hashing one community | 37 |
 
-The old code ran at about 3 instructions a cycle. It was never waiting much, which is why overlapping its misses did not help.
+In the harness the old code ran at about 2.4 instructions a cycle. It did not wait much, which is why overlapping its misses did not help.
 
 ## Changes
 
@@ -56,7 +56,7 @@ The virtual cores waited 30 and 2 s for real ones before, and 1 and 3 s after. I
 | 3,200,000 | 8.73, 9.16 | 7.75, 7.97 | 58.9, 60.7 | 68.9, 68.2 |
 | `WarmVerdict -p networkCount=15000`, million paths/s | 6.1, 6.2 | **8.0, 8.5** | | |
 
-At 2,400,000/s the hosts' loops compute for 70% of the time (81 to 84% before), send for 3%, and wait 10% for a core and 15 to 17% for input. Warm verdicts now match OpenBGPD's 8.0 to 8.7 million, and do not beat it.
+At 2,400,000/s the hosts' loops compute for 70% of the time (81 to 84% before), send for 3%, and wait 10% for a core and 17% for input. Warm verdicts now match OpenBGPD's 8.0 to 8.7 million, and do not beat it.
 
 | Also | Before | After |
 |---|---|---|
@@ -100,7 +100,8 @@ A profiled lab of 20,000 networks on 10 cores of the busy machine, at 700,000/s.
 | Reading the path | 180 |
 | Hashing and queueing the update, writing the answer, sending the lookup, and the rest | 660 |
 
-The harness needs 1.4 µs for the same work, and 1.05 at its best. So the lab's other microsecond is memory: 40 sessions on a loop, and buffers of the transport, leave little in a core's cache.
+That is about 3.0 µs an update, where the harness needs 2.0, and 1.4 at its best. I take the difference for memory: dozens of sessions on a loop, and the transport's buffers, leave little in a core's cache.
+The 3.7 µs before were in such a lab at 400,000/s, with format 1 and 100 routers, so the two are no pair.
 
 | Idea, not built | Why not | Estimated gain, ns |
 |---|---|---|
