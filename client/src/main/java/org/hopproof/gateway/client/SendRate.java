@@ -18,7 +18,7 @@ final class SendRate {
 
     private static final double MAX_REFUSALS_PER_SECOND = 2 * PROBE_PER_SECOND;
 
-    /** The share by which the limit rises in a period without refusals. It doubles in each further one. */
+    /** The share by which the limit rises after a period in which the node has kept up. It doubles in each further one. */
     private static final double MIN_GROWTH = 1.0 / 64;
 
     private static final double MAX_GROWTH = 1.0 / 4;
@@ -35,6 +35,7 @@ final class SendRate {
     private static final double NANOS_PER_SECOND = TimeUnit.SECONDS.toNanos(1);
 
     private long periodStartNanos;
+    private int sentCount;
     private int servedCount;
     private int refusedCount;
     private double peakServedPerSecond;
@@ -78,10 +79,12 @@ final class SendRate {
         } else if (isLimited() && (nowNanos - exhaustedNanos) / NANOS_PER_SECOND > MEMORY_SECONDS) {
             limitPerSecond = 0;
         } else if (isLimited()) {
-            growth = refusedCount > 0 ? 0 : Math.max(MIN_GROWTH, Math.min(MAX_GROWTH, 2 * growth));
+            boolean isNodeBehind = refusedCount > 0 || sentCount > servedCount * (1 + MIN_GROWTH);
+            growth = isNodeBehind ? 0 : Math.max(MIN_GROWTH, Math.min(MAX_GROWTH, 2 * growth));
             limitPerSecond = computeLimit(seconds);
         }
         periodStartNanos = nowNanos;
+        sentCount = 0;
         servedCount = 0;
         refusedCount = 0;
     }
@@ -100,6 +103,7 @@ final class SendRate {
             return false;
         }
         tokenCount--;
+        sentCount++;
         return true;
     }
 

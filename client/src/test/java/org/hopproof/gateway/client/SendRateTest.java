@@ -10,12 +10,12 @@ import org.junit.jupiter.params.provider.ValueSource;
 class SendRateTest {
     private static final long MILLI_NANOS = 1_000_000;
     private static final int TICK_MILLIS = 50;
-    private static final int QUEUE_MILLIS = 30;
     private static final double REFUSAL_COST = 0.4;
 
     private final SendRate rate = new SendRate(0);
     private long nowMillis;
     private long deferredCount;
+    private int queueMillis = 30;
     private int queuedCount;
     private double spareWork;
 
@@ -31,7 +31,7 @@ class SendRateTest {
                 sentCount++;
             }
             deferredCount += offeredRate - sentCount;
-            int refusedCount = Math.max(0, queuedCount + sentCount - QUEUE_MILLIS * capacity);
+            int refusedCount = Math.max(0, queuedCount + sentCount - queueMillis * capacity);
             queuedCount += sentCount - refusedCount;
             spareWork = Math.min(spareWork, 0) + capacity - REFUSAL_COST * refusedCount;
             int servedCount = (int) Math.max(0, Math.min(queuedCount, spareWork));
@@ -62,6 +62,18 @@ class SendRateTest {
 
         offerRoutes(3_000, 1_000, 500);
         assertThat(offerRoutes(3_000, 1_000, 500)).isGreaterThan(950);
+    }
+
+    /** A node refuses only once its queue is full, and then in bulk. */
+    @Test
+    void limitStopsRisingWhileTheNodeFallsBehind() {
+        offerRoutes(3_000, 1_000, 1_000);
+        // A queue that is far from full, so that nothing is refused.
+        queueMillis = 10_000;
+
+        offerRoutes(3_000, 1_000, 1_000);
+
+        assertThat(queuedCount).isLessThan(100_000);
     }
 
     @Test
