@@ -106,7 +106,7 @@ Pausing a connection's reads for 5 ms would divide the cost at 700/s by three, b
 
 ## Next
 
-1. A credit in the stream protocol, for floods of known paths. And the cost at 700/s some minutes after the start.
+1. Floods of known paths continue in [client-send-rate.md](client-send-rate.md), and the cost at 700/s in [pacing.md](pacing.md).
 2. On 32 cores at 1.4 times the capacity, 4% of the updates were decided but late, with collections of 1.7 s in 4 s over four hosts. Find what they copy.
 3. BGP and BMP sessions do not pass the `SessionScheduler`. They have back pressure, and share only the window fairly.
 4. The verifier's own forced retries are still counted for each table. Few paths get there now, and at most 4 are open while others wait.

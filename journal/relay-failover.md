@@ -22,13 +22,15 @@ The simulation found that a relay which had failed within 30 s stayed excluded a
 In a lab of 800 networks with 4 relays, both relays of one host were killed under load (one run, on a machine with a load average over 100). That host decided 58% of its new paths in that second, 16% in the next,
 and 100% from the third on. It was then restarted with both still dead, and decided again once it had started.
 Between 40 and 60 s after the failure it had 97.2% in time, below the 99% that the check asks for. The misses were late results in two seconds in which the lab had little or no CPU time.
+A later run of the same check, at a load average of 70, had 31% and 87% in the first two seconds, and 100% between 40 and 60 s.
 
 ## Probes
 
 Relays report their round trip to each other relay when a host connects, and after a change of 5 ms or of a link. A host probes a relay only while its traffic contradicts the report, and never one that its relays do not reach.
 
-Sessions are derived at first use, on another thread at both ends. **A host still probes the next 15 hosts in the directory**, at its start and then one in each round. That is a constant, and not the goal of none.
-Their replies are the only sign that others know the host's new key, on which readiness rests, and the only way in which the status shows a dead host without traffic. With the key's publication confirmed through relays, both could go.
+Sessions are derived at first use, on another thread at both ends. A host first probed the next 15 hosts in the directory. Their replies were the only sign that others know its new key, and the only way in which the status shows a dead host without traffic.
+Among thousands of hosts such a sample proves neither, so **in a federation of over 16 hosts a host now probes only itself**, and is ready one sync interval and a round trip after its key is in the log.
+Smaller federations keep the probes, which there reach every host and are exact, where a timer would fail on a stalled machine.
 
 A first question had no expiry, since the querier knew no time of the prover. A handshake would cost every first question a round trip. So each host now sets its monotonic clock to its wall clock once,
 and the first estimate is the querier's own clock. The prover accepts it only within 1.5 s either way, and otherwise replies with its time. A relay that knows the skew of two hosts can still delay their first question by that much.

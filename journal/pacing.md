@@ -1,0 +1,41 @@
+# One rule for the poll interval
+
+## Problem
+
+Four rules set when an event loop polled: 1 ms at hosts, 4 ms at stream loops, 0.2 ms at relays, and at relays up to 8 ms by the number of ready sockets.
+They had nine constants. They were the suspect for three missed goals: a twentieth of a core at 700 updates/s, the cost of a question at low rates, and a p99.9 of 10 ms at 300,000/s.
+
+## Design
+
+`PollInterval` is 0 while a loop has been busy for under a quarter of the last 32 ms, and rises linearly to 4 ms at full load. A loop with a task or a backlog never pauses.
+A longer interval lowers the busy share, so it settles by itself. The time in which a loop waits for a core counts as busy, so loops also batch more on a crowded machine.
+
+The host's write interval of 4 ms to a distant relay stays. [relays.md](relays.md) has the load behind it, on many machines, which was not repeated.
+The relay's wait for each ready socket is gone, and **a relay with hundreds of links was not measured without it.** It should now run busier than 40%, with shorter waits.
+
+## Options
+
+One lab of 8,000 networks, a host and two relays on 10 EPYC cores of a busy machine, with commitment format 2. The rule changed between phases of 2 s. Each cell has the hosts' µs a question, then p50 and p99 in ms.
+
+| Longest interval, least busy share | 6,000/s | 100,000/s, twice | 500,000/s | 1,200,000/s: µs; in time |
+|---|---|---|---|---|
+| No pacing | 81; 1.1, 2.0 | 16.9, 17.0; 1.4, 2.8 | 8.1; 2.7, 11 | 8.6; 45%, with 16% stolen |
+| 4 ms, 15% | 83; 1.7, 3.1 | 16.1, 16.3; 2.5, 4.6 | 7.4; 6.6, 84 | 6.7; 69% |
+| 4 ms, 30% | 80; 1.3, 2.3 | 15.9, 16.4; 1.7, 3.2 | 7.6; 4.8, 28 | 6.9; 61% |
+| 2 ms, 10% | 85; 1.6, 2.7 | 16.4, 15.4; 2.2, 4.0 | 7.5; 5.5, 13 | 6.3; 72% |
+
+In a second lab at 600,000/s, three phases each, the hosts needed 7.1 to 8.3 µs unpaced, 6.9 to 7.5 with 2 ms, and 6.4 to 6.6 with 4 ms. The relays needed 1.3 to 1.5, 1.3 to 1.4 and 1.2 to 1.4.
+So pacing gains 10% under load and nothing below a quarter, where it doubles the latency. **The new rule was not timed against the old one by itself;** it is simpler, and no more is claimed.
+
+On 32 idle cores with 40,000 networks, 8 ms from 15% had 9 to 15 points more in time than 4 ms at 3,000,000/s in four of six labs, and up to 2 fewer in the others. It always ran after 4 ms, when less was being compiled, so that is no proof.
+It also needs a window above 2,048 lookups, since two such intervals make a round trip. It is the first thing to try again.
+
+## Wrong guesses: pacing caused none of the three misses
+
+| Goal | Now | What stands in the way |
+|---|---|---|
+| A twentieth of a core at 700/s | 0.20 and 0.26 cores; before, 0.26 to 0.30 under a profiler | The loops take 0.2 cores and never pause. System calls are 53% of that, and most of them is waking a halted virtual CPU: an update that needs a question wakes a loop up to five times, for its stream, two hand-offs, the answer and the lookups' timer. The process's periodic tasks take 0.025 cores. That leaves 35 µs an update, which needs batches of about 15 ms, against a median of 0.4 ms now and a goal of 10 ms for the tail |
+| Less than 25 µs a question at low rates | 21 to 28 µs at 300,000/s on 32 cores | A loop gets about 10 updates a millisecond. Pacing changed the cost at that load by under 5% |
+| p99.9 of 10 ms at 300,000/s | 11, 14 and 20 ms in three labs, and 72 to 303 ms in three whose hosts paused for 71 to 129 ms | The p99 of the first three was 8 to 11 ms. On 10 cores at the same load for each core, the p99.9 was 5 to 6 ms in the three phases without a collection and 5 to 11 ms in those with one of 7 to 9 ms, paced or not |
+
+Those 32-core phases followed four overloads in the same lab, so the heaps were full of garbage.
