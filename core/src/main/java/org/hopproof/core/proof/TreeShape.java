@@ -178,8 +178,9 @@ public final class TreeShape {
         return ROOT_POSITIONS[tier] << getTierHeight(tier, leafCount);
     }
 
-    /** Returns the subject of the leaf at {@code index} in {@code tier}. */
+    /** Returns the subject of the leaf at {@code index} in {@code tier}. It calls {@code asnByIndex} in every tier, for equal time. */
     int getSubject(int tier, int index, IntUnaryOperator asnByIndex) {
-        return tier == LAST_TIER ? asnByIndex.applyAsInt(index) : rankedAsns[FIRST_RANKS[tier] + index];
+        int listedAsn = asnByIndex.applyAsInt(index);
+        return tier == LAST_TIER ? listedAsn : rankedAsns[FIRST_RANKS[tier] + index];
     }
 }
