@@ -1,6 +1,6 @@
 # Commitment format 2
 
-The code is in `core.proof`, `core.sealed`, `core.crypto` and `simd`. **No daemon uses it yet**; the last section lists the steps.
+The code is in `core.proof`, `core.sealed`, `core.crypto` and `simd`. [The reference](../docs/reference/commitments.md) has the format, and [warm-restarts.md](warm-restarts.md) the lookup tokens.
 
 ## Problem
 
@@ -9,45 +9,7 @@ same path, although 128 ASNs are the subject of 43% of a table's answers. Each a
 
 ## The format
 
-Integers are 4 bytes, little-endian, unless stated.
-
-**Shape.** A log record with a positive number and up to 9,344 distinct listed ASNs, the likeliest provider first (4 bytes each, big-endian). Shape 0 has none.
-A commitment is a root, an epoch, a shape number and a leaf count. The leaf count covers every ranked ASN's directory index, and is at most 2^20.
-
-| Tier | Leaves, in order | Position of its root | Depth when full | Proof, bytes |
-|---|---|---|---|---|
-| 0 | Ranks 0 to 127 | 2 | 8 | 273 |
-| 1 | The next 1,024 | 6 | 12 | 401 |
-| 2 | The next 8,192 | 14 | 16 | 529 |
-| 3 | Every directory index below the leaf count | 15 | 20 at 78,643 | 657 |
-
-The root has position 1, and the children of p are 2p and 2p + 1. A tier of n leaves has the height h = ceil(log2 n), or 0 if it is empty, and its leaf i has the position
-(root's position) × 2^h + i. A node without leaves is 32 zero bytes. A ranked ASN's leaf in tier 3 is built like a non-neighbor's, and no verifier accepts it.
-
-```
-H(kind, p, m) = keyed_hash("hopp" ‖ kind ‖ network ‖ epoch ‖ shape number ‖ p ‖ leaf count ‖ 0, m padded with zeros to 64 bytes)
-R             = keyed_hash(seed, "hopp" ‖ 0x23 ‖ network ‖ epoch ‖ shape number ‖ leaf count), extended
-r(p)          = R[16p .. 16p + 16]                          the decoy key is R[0 .. 32]
-secret(p)     = H(0x22, p, r(p))[0 .. 16] for a peer, whose peer key is r(p); otherwise r(p)
-leaf(p)       = H(0x20, p, secret(p) ‖ subject ‖ provider bit)
-node(p)       = H(0x21, p, left ‖ right)
-proof         = type (1 byte) ‖ secret ‖ siblings from the leaf to the root
-
-S             = derive_key("hopproof commitment format 2 sealed answer",
-                           first half (8) ‖ second half (8) ‖ network ‖ subject ‖ root ‖ token kind), extended
-id            = S[0 .. 16]
-entry         = (proof padded with zeros to tier 3's length) XOR S[47 ..]
-
-T             = derive_key("hopproof commitment format 2 lookup token", token key (32) ‖ network ‖ subject ‖ first epoch as a provider)
-lookup token  = the low 56 bits of T[0 .. 8] and of T[8 .. 16]
-```
-
-- The type is 0 for `not_provider` and 1 for `provider`. Type 2 is `not_provider` with the peer key in place of the secret. It is valid only under a link token.
-- The token kind is 0 for a link token, and 1 for a lookup token.
-- The provider bit of the network's own leaf is the provider claim: no ASN without a leaf is a provider.
-- A live reply has the proof padded with zeros to tier 3's length, which no tier exceeds. A lookup asks for the proof's prefix of the entry.
-
-Test vectors: `core/src/test/resources/org/hopproof/core/sealed/format-2-vectors.properties`. `ReferenceTree` generated them on Bouncy Castle, and shares no code with the product.
+A binary tree of BLAKE3 hashes in four public tiers, with BLAKE3's extended output as the keystream. `ReferenceTree` generated the test vectors on Bouncy Castle, and shares no code with the product.
 One model wrote both, so they check the implementation and not the design.
 
 ### Decisions
@@ -64,7 +26,7 @@ One model wrote both, so they check the implementation and not the design.
 
 Binding needs a collision of a 256-bit hash. A relay sees a lookup's tier, and stored entries and live replies have one length. As in format 1, the root does not bind the absence of a peer key.
 **A shape's number must mean one list for ever,** also across a forced recovery: `ProofBindingTest` shows that another list under the same number opens a second leaf.
-With the token kind, the leaf count, the type check and the rule about peer keys removed together, the test of each failed. Nobody has measured the prover's timing by relation yet.
+With the token kind, the leaf count, the type check and the rule about peer keys removed together, the test of each failed.
 
 ## Size
 
@@ -90,6 +52,8 @@ An earlier study by a model compared formats with throwaway code on a Xeon. Its 
 | Tiers, SHA-256 cut to 24 bytes | 291 | | Binding falls to 96 bits |
 
 ## Time
+
+The benchmarks that compare both formats, and format 1's lanes and cipher, are in commit e8c4815b.
 
 An AMD EPYC with AVX-512 and SHA-NI, **at load averages of 40 to 170 on 32 cores**. Times vary by half between runs, so trust the pairs. Each cell is format 1 → format 2, with a node's JIT options.
 8 lanes means `-XX:UseAVX=2`.
@@ -172,16 +136,69 @@ Another model read the design and the code, and ran nothing. It found one leaf f
 | Finding | Outcome |
 |---|---|
 | A verifier could ask for the whole entry to hide the tier, but the padding was not checked. A relay could alter one byte of it, and learn the tier from whether a retry followed | Removed: a lookup always shows the tier, as the design accepts |
-| Tiers shrink to their content, so with 129 or 1,153 ranked ASNs, or few unranked ones, a lookup's length names its subject | Open; step 1 below |
-| Only providers have a lookup token's entry, so an unpadded bundle counts them | Open; step 3 |
-| A question whose subject is the prover returns the provider claim as `provider` | Open; step 5 |
+| Tiers shrink to their content, so with 129 or 1,153 ranked ASNs, or few unranked ones, a lookup's length names its subject | The log rejects a tier of 1 to 127 subjects, and `federation shape` cuts the list |
+| Only providers have a lookup token's entry, so an unpadded bundle counts them | Both kinds of entry are padded together |
+| A question whose subject is the prover returns the provider claim as `provider` | No path has such a hop: prepends collapse, and a path that starts with the verifier is malformed. `audit` rejects the citation |
 
-## To wire it in
+## Wiring it in
 
-1. Log: the shape record (`TreeShape.decode`), and the shape number beside each root (`allowsLeafCount`). `federation shape` feeds a `ShapeRanking`.
-   The log must refuse, and the command must cut, a shape that leaves any tier with 1 to 127 subjects, the unranked ones included.
-2. Start: add the vector module to the options for 2 cores, and call `VectorSupport.warmUp` on a thread. A host with many networks should wait for it before it builds trees.
-3. Prover: `TieredTree`, `createProofs` for the neighbors, `AnswerSealer` for bundles. Store each provider's first epoch, and cache its `LookupToken`, whose derivation allocates. Pad the count of both kinds of entry together.
-4. Relay: a lookup names a prefix length. An entry with its id has 673 bytes.
-5. Verifier: `LookupIdBatch` and `AnswerBatch`. They take a `byte[]`, which must stay valid until the batch ends. `PeerClaimOpener` must call `PeerLocks`, which needs the leaf's address. The prover's own leaf is its claim, and no hop.
-6. Move format 1 to a migration package, delete `LaneHasher` and the calibration, and move the format above to the reference.
+| Decision | Why | Rejected |
+|---|---|---|
+| A shape's number is 31 bits of its list's hash | It then means one list after any forced recovery, and the same file restores the same number | A counter repeats after a recovery. With the log's generation in it, it repeats after two recoveries from one state |
+| The directory keeps the current, the previous and the cited shapes | A commit from a lagging mirror passes, and snapshots stay bounded | Keeping all costs 37 KB each for ever |
+| `Directory.getEpoch` is 0 for a root of format 1 | Verifier, relay and HTTP then give `no_commitment` with no branch of their own | A check in each reader |
+| Evidence has no format field | The log states the format beside the root, so no file can choose it | |
+| An unpaired peer claim carries its leaf's address | The other end's epoch may be superseded by the time that the claims meet | Reading the address from the directory then |
+| No host waits for the vector warm-up before it builds trees | Trees change to lanes when those are compiled, and the scalar work until then is not lost | |
+
+### The format's own gain
+
+`bench mass-reset --networks 40000 --seed 9173 --rate 300000,1100000,1900000 --duration 2` on 32 otherwise idle cores of an AMD EPYC, JDK 17. e8c4815b and 1c8bbffa ran alternately, and no verdict was wrong.
+The virtual cores waited 12, 4 and 2 s for real ones with format 1, and 8, 3 and 1 s with format 2. Only the end of each report was kept, so the faster phases' µs a question are missing.
+
+| | Format 1 | Format 2 |
+|---|---|---|
+| µs a question at 300,000/s, all processes | 26.0, 25.4, 24.8 | 22.9, 23.6, 22.7 |
+| p99.9 at 300,000/s, ms | 17.3, 18.7, 17.9 | 14.4, 20.5, 16.5 |
+| Host loops computing at 1,900,000/s, % | 80.3, 79.8, 78.6 | 72.1, 71.8, 68.8 |
+| The last host finished those 2,000 ms after, ms | 2,082, 2,090, 2,037 | 2,016, 2,016, 2,006 |
+| The whole run with the lab's start: wall time, s | 80, 68, 65 | 73, 66, 62 |
+| Its CPU, s | 1,517, 1,409, 1,349 | 1,293, 1,283, 1,215 |
+
+### Where the cryptography's time goes
+
+`perf` at 4 kHz on one of 2 hosts, in `mass-reset` with 12,000 networks at 400,000/s, on 10 cores of a busy machine (87f1ebf7). The host took 13.1 µs a question in all.
+
+| µs a question | |
+|---|---|
+| The vector compression | 0.32 |
+| The keystream, transposed back and applied to the bytes | 0.21 |
+| Siblings, transposed into lanes | 0.14 |
+| Inputs, leaves, roots, scalar remainders | 0.19 |
+| **Derive, decrypt, check** (goal: 1.1) | **0.86** |
+| Finding root, shape and position in the directory, mostly cache misses | 0.18 |
+
+Batches already mix the verifiers of a loop, so the lanes were about three quarters full. Two changes followed, in 38fa513d: siblings are decrypted in their lanes, since only evidence needs them as bytes,
+and a proof is transposed in one loop with a constant stride. `ProofCheckBenchmark`, two JVMs each, alternately, µs:
+
+| | Before | After |
+|---|---|---|
+| Sealed, batch of 64 | 0.82, 0.67 | 0.48, 0.56 |
+| Live, batch of 64, which gains only from the loop | 0.41, 0.41 | 0.28, 0.34 |
+| Sealed, alone | 3.2, 2.5 | 2.7, 3.1 |
+| Live, alone | 2.24, 2.30 | 2.33, 2.27 |
+
+The limit stays 0.19 µs. What remains is about 96 scalar stores for each answer's siblings, and two derivations of each stream's first block. Gathers and shuffles were not tried: JDK 17 checks their indices
+on each call, in methods that box vectors unless they are inlined. An answer is still copied once from the receive buffer, because that buffer is reused for each frame, and a batch spans frames.
+
+### The prover's time showed the tier
+
+`bench collusion` with 12,000 networks reported that a question about a peer took 9.0 µs, and one about a non-neighbor 16.1: faster in 96% of the bursts. The wrong guess had been that only the relation could matter.
+A hub's peers are in tier 0, whose subtree has 128 leaves, and a host of many networks recomputes 512 in tier 3. The querier knows the tier, but a relay could time it. A host of up to 512 networks recomputes 32 leaves in every tier.
+A recomputed proof now always hashes a subtree of tier 3's height. The bench then had no violation (22.6 and 26.6 µs on a busier machine, 63%).
+A throwaway program still found tier 3 slower by 10%, because only it called the directory for each leaf. With that call in every tier, medians of 20,000 interleaved proofs at 40,000 ASNs, in µs:
+
+| Subtrees | Tier 0: non-neighbor, peer | Tier 1 | Tier 2 | Tier 3 |
+|---|---|---|---|---|
+| 512 leaves | 28.11, 28.04 | 28.13, 28.15 | 28.21, 28.22 | 27.75, 27.68 |
+| 32 leaves | 3.82, 3.79 | 3.83, 3.82 | 3.89, 3.89 | 3.90, 3.88 |
