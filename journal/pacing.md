@@ -11,7 +11,8 @@ They had nine constants. They were the suspect for three missed goals: a twentie
 A longer interval lowers the busy share, so it settles by itself. The time in which a loop waits for a core counts as busy, so loops also batch more on a crowded machine.
 
 The host's write interval of 4 ms to a distant relay stays. [relays.md](relays.md) has the load behind it, on many machines, which was not repeated.
-The relay's wait for each ready socket is gone, and **a relay with hundreds of links was not measured without it.** It should now run busier than 40%, with shorter waits.
+The relay's wait for each ready socket is gone. With `bench relays --hosts 800 --relays 2` at 30,000 live questions/s, the relays used 1.26 cores in place of 1.20, the median fell from 15.6 to 6.0 ms,
+and the p99.9 from 44 to 15 ms. At 7,000/s the p99.9 was 28 ms against 7, with equal medians. That is one run each on a loaded machine, and the new build also has commitment format 2.
 
 ## Options
 
@@ -25,7 +26,7 @@ One lab of 8,000 networks, a host and two relays on 10 EPYC cores of a busy mach
 | 2 ms, 10% | 85; 1.6, 2.7 | 16.4, 15.4; 2.2, 4.0 | 7.5; 5.5, 13 | 6.3; 72% |
 
 In a second lab at 600,000/s, three phases each, the hosts needed 7.1 to 8.3 µs unpaced, 6.9 to 7.5 with 2 ms, and 6.4 to 6.6 with 4 ms. The relays needed 1.3 to 1.5, 1.3 to 1.4 and 1.2 to 1.4.
-So pacing gains 10% under load and nothing below a quarter, where it doubles the latency. **The new rule was not timed against the old one by itself;** it is simpler, and no more is claimed.
+So pacing gains 10% under load and nothing below a quarter, where it doubles the latency. **The new rule was not timed against the old one by itself** at hosts.
 
 On 32 idle cores with 40,000 networks, 8 ms from 15% had 9 to 15 points more in time than 4 ms at 3,000,000/s in four of six labs, and up to 2 fewer in the others. It always ran after 4 ms, when less was being compiled, so that is no proof.
 It also needs a window above 2,048 lookups, since two such intervals make a round trip. It is the first thing to try again.

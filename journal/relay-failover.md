@@ -31,6 +31,7 @@ Relays report their round trip to each other relay when a host connects, and aft
 Sessions are derived at first use, on another thread at both ends. A host first probed the next 15 hosts in the directory. Their replies were the only sign that others know its new key, and the only way in which the status shows a dead host without traffic.
 Among thousands of hosts such a sample proves neither, so **in a federation of over 16 hosts a host now probes only itself**, and is ready one sync interval and a round trip after its key is in the log.
 Smaller federations keep the probes, which there reach every host and are exact, where a timer would fail on a stalled machine.
+A first table of live questions to 800 hosts misses either way, for its key agreements: 38% were in time without the sample and 62% with it, in one run each at a load average of 60 to 100.
 
 A first question had no expiry, since the querier knew no time of the prover. A handshake would cost every first question a round trip. So each host now sets its monotonic clock to its wall clock once,
 and the first estimate is the querier's own clock. The prover accepts it only within 1.5 s either way, and otherwise replies with its time. A relay that knows the skew of two hosts can still delay their first question by that much.
