@@ -3,6 +3,7 @@ package org.hopproof.cli.routers;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -18,7 +19,7 @@ import org.junit.jupiter.api.io.TempDir;
  * within a line.
  */
 class OperatorGuideIT {
-    private static final Path ARCHIVE = Path.of(System.getProperty("hopproof.archive"));
+    static final Path ARCHIVE = Path.of(System.getProperty("hopproof.archive"));
     private static final Path GUIDE = Path.of(System.getProperty("hopproof.root"), "docs/operator/operations.md");
 
     @TempDir
@@ -27,25 +28,32 @@ class OperatorGuideIT {
     @Test
     void theTutorialGetsFromTheArchiveToADroppedLeak() throws Exception {
         assumeTrue(Namespace.isSupported("ip", "bird", "setpriv"), "needs root, iproute2 and bird2");
-        String guide = Files.readString(GUIDE);
         Files.copy(ARCHIVE, directory.resolve(ARCHIVE.getFileName()));
-        String output;
         try (Namespace machine = new Namespace(directory)) {
-            machine.writeFile("guide.sh", String.join("", findBlocks(guide, "sh")));
-            output = machine.runScript("""
+            followGuide(machine, directory, readScript(), System.getProperty("java.home"));
+        }
+    }
+
+    static String readScript() throws IOException {
+        return String.join("", findBlocks(Files.readString(GUIDE), "sh"));
+    }
+
+    /** Runs {@code script} in {@code directory}, and checks its output. {@code javaHome} may be empty. */
+    static void followGuide(Namespace machine, Path directory, String script, String javaHome) throws Exception {
+        machine.writeFile("guide.sh", script);
+        String output = machine.runScript("""
                     cd '%s'
                     env -i PATH=/usr/bin:/bin JAVA_HOME='%s' HOPPROOF_JAVA_OPTIONS='%s' \\
                       setpriv --bounding-set=-all timeout 600 bash -e guide.sh >guide.log 2>&1 \\
                       || { tail -n 40 ./*.log; exit 1; }
                     cat guide.log
                     """.formatted(
-                            directory, System.getProperty("java.home"), String.join(" ", JvmOptions.QUICK_START)));
-        }
+                            directory, javaHome, String.join(" ", JvmOptions.QUICK_START)));
         assertThat(Files.readString(directory.resolve("as64510.log")))
                 .as("the warm-up's sessions are not logged")
                 .containsOnlyOnce("established;")
                 .doesNotContain("VM warning");
-        List<String> expectedBlocks = findBlocks(guide, "output");
+        List<String> expectedBlocks = findBlocks(Files.readString(GUIDE), "output");
         assertThat(expectedBlocks).anyMatch(block -> block.contains("unreachable"));
         assertThat(output)
                 .containsPattern(expectedBlocks.stream()
