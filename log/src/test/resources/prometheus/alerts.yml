@@ -307,35 +307,35 @@ tests:
               summary: a keeps losing router sessions
               description: Leaks pass while a session is down. The node's log gives the cause of each loss.
 
-  - name: HopproofStandbyDown
+  - name: HopproofLeakReported
     interval: 1m
     input_series:
-      - {series: 'hopproof_partner_up{instance="a", partner="p"}', values: 1 1 0x5}
-      - {series: 'hopproof_partner_up{instance="b", partner="p"}', values: 1x7}
+      - {series: 'hopproof_leak_reports{instance="a"}', values: 0 0 2x5}
+      - {series: 'hopproof_leak_reports{instance="b"}', values: 0x7}
     alert_rule_test:
-      - {eval_time: 2m30s, alertname: HopproofStandbyDown, exp_alerts: []}
+      - {eval_time: 2m30s, alertname: HopproofLeakReported, exp_alerts: []}
       - eval_time: 3m
-        alertname: HopproofStandbyDown
-        exp_alerts:
-          - exp_labels: {instance: a, partner: p, severity: critical}
-            exp_annotations:
-              summary: a cannot reach its network's other host p
-              description: The network may not survive the loss of another host. Start that host, or run "hopproof standby remove".
-
-  - name: HopproofChangeNotReplicated
-    interval: 1m
-    input_series:
-      - {series: 'hopproof_unreplicated_networks{instance="a"}', values: 0 0 1x5}
-      - {series: 'hopproof_unreplicated_networks{instance="b"}', values: 0 0 0 1 0x3}
-    alert_rule_test:
-      - {eval_time: 3m30s, alertname: HopproofChangeNotReplicated, exp_alerts: []}
-      - eval_time: 4m
-        alertname: HopproofChangeNotReplicated
+        alertname: HopproofLeakReported
         exp_alerts:
           - exp_labels: {instance: a, severity: warning}
             exp_annotations:
-              summary: A change on a has not reached all of its network's hosts
-              description: A host that lacks the change cannot answer for the network. Run "hopproof status".
+              summary: Other members report leaks that concern a network on a
+              description: Its routes may be leaked, or its policy may omit a provider. "hopproof status" says what to do.
+
+  - name: HopproofCacheFailed
+    interval: 1m
+    input_series:
+      - {series: 'hopproof_cache_failed{instance="a"}', values: 0 0 1x5}
+      - {series: 'hopproof_cache_failed{instance="b"}', values: 0 0 0 1 0x3}
+    alert_rule_test:
+      - {eval_time: 3m30s, alertname: HopproofCacheFailed, exp_alerts: []}
+      - eval_time: 4m
+        alertname: HopproofCacheFailed
+        exp_alerts:
+          - exp_labels: {instance: a, severity: warning}
+            exp_annotations:
+              summary: a cannot save its records
+              description: It serves, but could not restore a change that a forced recovery of the log loses. Check the disk of its data directory.
 
   - name: HopproofRelayUnreachable
     interval: 1m

@@ -47,8 +47,7 @@ class OperatorGuideIT {
                       setpriv --bounding-set=-all timeout 600 bash -e guide.sh >guide.log 2>&1 \\
                       || { tail -n 40 ./*.log; exit 1; }
                     cat guide.log
-                    """.formatted(
-                            directory, javaHome, String.join(" ", JvmOptions.QUICK_START)));
+                    """.formatted(directory, javaHome, String.join(" ", JvmOptions.QUICK_START)));
         assertThat(Files.readString(directory.resolve("as64510.log")))
                 .as("the warm-up's sessions are not logged")
                 .containsOnlyOnce("established;")
