@@ -247,7 +247,6 @@ final class NetworkTrees {
         CompletableFuture<Void> next;
         synchronized (this) {
             isBuilding = false;
-            build = COMPLETED;
             boolean isMatch = built != null && hasRootOf(built, record);
             if (current == null || current.getEpoch() <= record.getCommitment().getEpoch()) {
                 replaceCurrent(isMatch ? built : null, group.getClock().getMonotonicNanos());
@@ -256,7 +255,7 @@ final class NetworkTrees {
                 handleMismatch(record.getCommitment().getRoot());
             }
             update();
-            next = build;
+            next = isBuilding ? build : COMPLETED;
         }
         next.thenRun(() -> started.complete(null));
     }
