@@ -37,3 +37,14 @@ A backup was a copy of the state, so each change outdated it. With the state at 
 - No host knows whether another is up, so `status` and the alerts no longer show a dead standby. Prometheus must scrape each host.
 - `restore` without `--move` leaves lost hosts listed, which costs one charge each until `move` or `standby remove`.
 - A restored backup of 0.4.0 replaces the customers of an old store beside it, which 0.4.0 merged. `restore` says so.
+
+## The upgrade by hand
+
+A federation of release 0.4.0 on one machine: three replicas, a relay, four members, a standby, and a BIRD with sessions to both hosts. It was upgraded by the manual's steps, the standby before its committer.
+BIRD was neither reloaded nor restarted. It used the leak from the stop of both hosts until about 15 s later, which included 6 s in which only the standby ran. Tokens, the metrics credential, profiles and
+`node.toml` were unchanged, and an exemption and a block that had been made at the standby were kept. One run, on a loaded machine.
+
+## Next
+
+- A Grafana dashboard with tested queries, and metrics with a label for each router, are not built. The release archive still has the journal, to which the manual links; the Debian package omits it.
+- `policy learn-peers` is a command for cron. The node does not learn peers by itself.

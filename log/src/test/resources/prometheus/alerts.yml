@@ -110,11 +110,11 @@ tests:
           - exp_labels: {instance: a, severity: critical}
             exp_annotations:
               summary: a has reached its limit of watched routes
-              description: Further routes get no verdict. Enlarge the heap, or watch fewer routes.
+              description: Further routes get no verdict, or their session is closed. Enlarge the heap, or watch fewer routes.
           - exp_labels: {instance: b, severity: critical}
             exp_annotations:
               summary: b has reached its limit of watched routes
-              description: Further routes get no verdict. Enlarge the heap, or watch fewer routes.
+              description: Further routes get no verdict, or their session is closed. Enlarge the heap, or watch fewer routes.
 
   - name: HopproofMissedDeadlines
     interval: 1m
