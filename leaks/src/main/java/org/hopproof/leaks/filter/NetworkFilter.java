@@ -86,10 +86,12 @@ public final class NetworkFilter implements FilterSource {
     @SuppressWarnings("ReferenceEquality") // An unchanged result of the table is the same instance.
     void updateFilter() {
         long nowNanos = host.getClock().getMonotonicNanos();
+        // A failed inspection throws, so it comes before anything is taken from the other inputs.
+        boolean hasNewReleases = pollInspections(nowNanos);
+        boolean hasNewLeaks = pollLeaks(nowNanos);
         RulesChange change = rulesChanges.poll();
         EnforcementRules rules = change == null ? published.rules : change.rules;
-        boolean hasNewLeaks = pollLeaks(nowNanos);
-        if (pollInspections(nowNanos) || hasNewLeaks || change != null) {
+        if (hasNewReleases || hasNewLeaks || change != null) {
             table.setLeaks(groups, rules, releasedPrefixes);
         }
         RouteFilter filter = table.updateFilter(MirrorState.read(host));
