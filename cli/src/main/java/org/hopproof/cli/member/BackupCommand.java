@@ -9,7 +9,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.hopproof.core.BadInputException;
 import org.hopproof.core.path.Asn;
 import org.hopproof.prover.migration.NetworkImport;
@@ -151,10 +150,20 @@ public final class BackupCommand implements Callable<Integer> {
             throw new BadInputException("the recovery key also opens other networks; run 'hopproof recovery-key create"
                     + " --as " + Asn.toLong(origins.get(0).asn()) + "' first");
         }
-        if (entries.stream()
-                .flatMap(entry -> Stream.ofNullable(records.get(Asn.fromLong(entry.asn()))))
-                .anyMatch(state -> !writer.isListed(state))) {
-            report.printProgress("warning: the host's last record does not list this recovery key");
+        List<NetworkOrigin> doubted = key.listOrigins().stream()
+                .filter(origin -> records.containsKey(origin.asn()) && !writer.isListed(records.get(origin.asn())))
+                .toList();
+        if (!doubted.isEmpty()) {
+            // The cache can be a few seconds older than a new key.
+            Set<Integer> ended = doubted.stream().map(NetworkOrigin::asn).collect(Collectors.toSet());
+            RecordSession.listReadable(files, key.deriveIdentity(), doubted).forEach(ended::remove);
+            entries = entries.stream()
+                    .filter(entry -> !ended.contains(Asn.fromLong(entry.asn())))
+                    .toList();
+            if (!ended.isEmpty()) {
+                report.printProgress("warning: the recovery key at hand no longer works for " + ended.size()
+                        + " network(s), and is left out for them");
+            }
         }
         return entries.isEmpty() ? null : new AccessFile(key.version(), key.keySeed(), entries);
     }

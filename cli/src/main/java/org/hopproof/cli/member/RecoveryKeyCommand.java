@@ -3,8 +3,12 @@ package org.hopproof.cli.member;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.hopproof.core.BadInputException;
+import org.hopproof.core.path.Asn;
 import org.hopproof.net.Fingerprint;
 import org.hopproof.prover.state.AccessFile;
 import org.hopproof.prover.state.HostChanges;
@@ -58,11 +62,36 @@ public final class RecoveryKeyCommand {
             session.submitChanges(
                     selected.stream().map(NetworkOrigin::asn).toList(), HostChanges.setRecoveryKey(writer));
             file.commit();
+            removeEndedKeys(files, selected, file.target(), report);
             report.printReport(
                     new Report(file.target().toString(), selected.size(), writer.getFingerprint()),
                     "Wrote the recovery key of " + selected.size() + " network(s) to " + file.target()
                             + ". Move it off this machine: it is not encrypted, and gives full control."
                             + "\nEarlier recovery keys no longer work, also those inside backups.");
+        }
+    }
+
+    /** An ended key beside the configuration would pass for the current one. A file of several networks keeps the others. */
+    private static void removeEndedKeys(
+            NodeFiles files, List<NetworkOrigin> origins, Path newFile, ReportOptions report) throws IOException {
+        Set<Long> asns =
+                origins.stream().map(origin -> Asn.toLong(origin.asn())).collect(Collectors.toSet());
+        List<Path> candidates = new ArrayList<>(List.of(files.getRecoveryKeyFile()));
+        asns.forEach(asn -> candidates.add(files.getRecoveryKeyFile(asn.toString())));
+        for (Path file : candidates) {
+            if (!Files.exists(file) || Files.isSameFile(file, newFile)) {
+                continue;
+            }
+            AccessFile earlier = RecoveryKey.loadFile(file);
+            List<AccessFile.Network> kept = earlier.networks().stream()
+                    .filter(entry -> !asns.contains(entry.asn()))
+                    .toList();
+            if (kept.isEmpty()) {
+                Files.delete(file);
+                report.printProgress("Deleted " + file + ", which no longer works.");
+            } else {
+                new AccessFile(earlier.version(), earlier.keySeed(), kept).save(file);
+            }
         }
     }
 }

@@ -233,10 +233,21 @@ class RestoreCommandTest extends MemberTestBase {
 
     @Test
     void newRecoveryKeyEndsThePreviousOne() throws IOException {
-        startNode("first");
+        Prover prover = startNode("first");
         assertThat(runWithStatus(2, "recovery-key create --config @first/node.toml"))
                 .contains("already exists");
+        byte[] endedKey = Files.readAllBytes(getPath("first/recovery.key"));
         run("recovery-key create --config @first/node.toml --output @later.key");
+        assertThat(getPath("first/recovery.key")).doesNotExist();
+
+        // As after a rotation at another host.
+        Files.write(getPath("first/recovery.key"), endedKey);
+        prover.syncNow().join();
+        assertThat(run("status --wait 60 --profile @first/operator.toml"))
+                .contains("recovery.key is not the recovery key")
+                .doesNotContain("safe place");
+        assertThat(run("backup --config @first/node.toml --output @backup --json"))
+                .contains("\"has_recovery_key\":false", "no longer works");
         Files.copy(
                 getPath("log/federation.toml"),
                 Files.createDirectory(getPath("new")).resolve("federation.toml"));

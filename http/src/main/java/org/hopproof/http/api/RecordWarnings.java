@@ -1,13 +1,17 @@
 package org.hopproof.http.api;
 
+import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
+import org.hopproof.core.BadInputException;
 import org.hopproof.log.directory.Directory;
 import org.hopproof.prover.HostFiles;
 import org.hopproof.prover.state.AccessFile;
+import org.hopproof.prover.state.WriterKey;
 import org.hopproof.prover.state.proto.NetworkState;
 import org.hopproof.prover.state.proto.Writer;
 
@@ -24,8 +28,10 @@ final class RecordWarnings {
         Stream.of(AccessFile.RECOVERY_KEY_NAME, AccessFile.getRecoveryKeyName(state.getAsn()))
                 .map(files.keyDirectory()::resolve)
                 .filter(Files::exists)
-                .forEach(file ->
-                        warnings.add("the recovery key is on this machine; move " + file + " to a safe place off it"));
+                .forEach(file -> warnings.add(
+                        isListed(file, state)
+                                ? "the recovery key is on this machine; move " + file + " to a safe place off it"
+                                : file + " is not the recovery key that this network's record lists"));
         for (NetworkStatus.Host host : NetworkStatus.listHosts(state, directory, null)) {
             if (!host.isBound()) {
                 warnings.add("the host " + Objects.requireNonNullElse(host.address(), host.fingerprint())
@@ -33,5 +39,13 @@ final class RecordWarnings {
             }
         }
         return warnings;
+    }
+
+    private static boolean isListed(Path keyFile, NetworkState state) {
+        try {
+            return new WriterKey(AccessFile.load(keyFile).deriveIdentity()).isListed(state);
+        } catch (IOException | BadInputException e) {
+            return false;
+        }
     }
 }

@@ -11,7 +11,7 @@ public enum StateStatus {
             "the log refuses this host, so its networks are not admitted yet, were revoked, or no longer list it"),
     NO_RECORD("the log has no record of this network, and this host cannot create it"),
     REMOVED(
-            "the network's record does not list this host; to run it here, stop the node and run 'hopproof restore' with the recovery key"),
+            "the network's record does not list this host; to run it here, stop the node and repeat an interrupted 'hopproof move', or run 'hopproof restore' with the recovery key"),
     CONFLICT("the log has lost a change that this host has, and has accepted another since; compare the two with"
             + " 'hopproof conflict show', and keep one with 'hopproof conflict resolve'"),
     UNREADABLE(
