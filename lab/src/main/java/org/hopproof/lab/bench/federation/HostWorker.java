@@ -18,6 +18,7 @@ import java.util.function.BiFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.hopproof.lab.bench.WorkerProcesses;
+import org.hopproof.lab.bench.relays.Hierarchy;
 import org.hopproof.log.client.RemoteLogClient;
 import org.hopproof.log.directory.Command;
 import org.hopproof.log.directory.Commands;
@@ -36,6 +37,7 @@ public final class HostWorker {
     private static final int MAX_STARTING_COUNT = 256;
 
     private static final int WRITE_BATCH_COUNT = 1024;
+    private static final int PROGRESS_HOST_COUNT = 2000;
     private static final int START_TIMEOUT_SECONDS = 600;
 
     /** The worker runs the ASNs from {@code firstAsn} to before {@code endAsn}, of {@code hostCount} in all workers. */
@@ -163,6 +165,10 @@ public final class HostWorker {
         long deadlineNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(START_TIMEOUT_SECONDS);
         for (SyncingHost host : hosts) {
             acquireSlots(slots, 1, deadlineNanos);
+            if (assignment.firstAsn == Hierarchy.ROOT_ASN && host.asn % PROGRESS_HOST_COUNT == 0) {
+                System.err.println("The first worker has begun " + (host.asn - assignment.firstAsn) + " of its "
+                        + hosts.size() + " hosts");
+            }
             boolean isCold = ThreadLocalRandom.current().nextInt(assignment.hostCount) < assignment.coldCount;
             host.start(isCold ? Directory.createEmpty(federation) : directory, builder, assignment.hostCount)
                     .thenRun(slots::release);

@@ -26,12 +26,16 @@ import org.hopproof.net.Fingerprint;
 import org.hopproof.net.Identity;
 import org.hopproof.net.Transport;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The host of one network, as far as the log can tell: its own keys, register and log client, and a mirror's schedule. It has
  * no links, prover or verifier. After {@link #start} it is confined to its event loop.
  */
 final class SyncingHost {
+    private static final Logger LOGGER = LoggerFactory.getLogger(SyncingHost.class);
+
     /** A record of the smallest size class, with its wrapped keys. */
     private static final int CIPHERTEXT_LENGTH = 2560;
 
@@ -136,6 +140,7 @@ final class SyncingHost {
                                 recordSync(sync, sendNanos);
                             } else {
                                 failedSyncCount++;
+                                LOGGER.warn("a sync failed: {}", failure.getMessage());
                             }
                             endRequest();
                         },
