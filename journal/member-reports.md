@@ -1,6 +1,6 @@
 # Reports between members
 
-A model designed and wrote this. Its argument about privacy has had no independent check.
+A model designed and wrote this. Another model reviewed it by reading; its findings are the last section.
 
 ## Problem
 
@@ -39,3 +39,12 @@ A customer's accusation is shown but not forwarded. A verifier that omits its ow
 - No count such as "3 members reject your routes": it would be the number of the accused's peers and providers.
 - A leak of a full table reaches 32 origins for each accuser and 10 s, and the accused forwards 128 a second. Most victims of such a leak hear late or never.
 - Nothing was measured at scale. A round takes at most 64 incidents and scans 512 routes of each, on the leak tracker's thread.
+
+## What the review found
+
+P5, G1 and G3 to G5 hold. The claim above that no link is tested was too strong:
+
+- With communities that announce a route to one neighbor, the customer of the enumeration above tests one guess in 10 s, free of charge. Forwarding could cost a charge for each new pair of accuser and
+  origin, or end with `guess_limit = 0`. Neither is built.
+- An accuser that names a colluder as the origin learns how the accused lists the accuser.
+- One member can keep every member's alert firing. `budget block` should also mute a sender.
