@@ -60,9 +60,10 @@ public final class WorkerProcesses implements AutoCloseable {
         return results;
     }
 
-    /** The main loop of a worker. It ends the process when the input ends. */
+    /** The main loop of a worker. It ends the process when the input or the parent ends. */
     public static <A, Q> void serveRequests(
             String assignment, Class<A> assignmentType, Class<Q> requestType, Step<A, Step<Q, ?>> createWorker) {
+        ProcessHandle.current().parent().ifPresent(parent -> parent.onExit().thenRun(() -> System.exit(1)));
         try {
             Step<Q, ?> worker = createWorker.run(Json.MAPPER.readValue(assignment, assignmentType));
             BufferedReader input = new BufferedReader(new InputStreamReader(System.in, UTF_8));

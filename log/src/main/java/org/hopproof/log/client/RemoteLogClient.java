@@ -341,11 +341,15 @@ public final class RemoteLogClient implements LogClient, RegisterClient {
 
         @Override
         public CompletableFuture<byte[]> callRelay(HostRecord relay, RelayMethod method, byte[] payload) {
+            // The close of this client fails its calls, which is no fault of the relay.
             return caller.isClosed()
                     ? new CompletableFuture<>()
                     : connectionsByRelay
                             .computeIfAbsent(relay, this::connectRelay)
-                            .call(method, payload);
+                            .call(method, payload)
+                            .exceptionallyCompose(failure -> caller.isClosed()
+                                    ? new CompletableFuture<>()
+                                    : CompletableFuture.failedFuture(failure));
         }
 
         private RpcClient connectRelay(HostRecord relay) {

@@ -1,6 +1,11 @@
 package org.hopproof.log.head;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedOutputStream;
+import com.google.protobuf.WireFormat;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.Objects;
 import javax.crypto.SecretKey;
@@ -28,6 +33,7 @@ public final class HeadResponder {
     /** The {@code delta_length} that tells a host to start from a snapshot. */
     static final int NEEDS_SNAPSHOT = -1;
 
+    private static final int PREFIX_BUFFER_LENGTH = 512;
     private static final HeadProto.Head NO_HEAD = Heads.encodeHead(new ChainHead(0, new byte[Sha256.LENGTH]));
 
     /** It has the length of any other reply. */
@@ -65,20 +71,28 @@ public final class HeadResponder {
                 .build();
     }
 
-    /** The reply has the deltas after the relay's head, or all recent ones if that is not among them. */
-    public HeadProto.HeadBatchReply answerBatch(HeadProto.HeadBatch batch) throws IOException {
+    /**
+     * Returns an encoded {@code HeadBatchReply} with the deltas after the relay's head, or all recent ones if that is not among
+     * them. It does not copy them: in a general start every relay asks for up to 32 MiB at once.
+     */
+    public ByteBuf answerBatch(HeadProto.HeadBatch batch) throws IOException {
         RecentDeltas deltas = view.deltas();
         ChainHead known = Heads.decodeHead(batch.getKnown());
         DirectoryUpdate update = Objects.requireNonNull(deltas.findUpdate(
                 deltas.containsHead(known) ? known.height() : deltas.getFirstHeight(), Long.MAX_VALUE));
-        HeadProto.HeadBatchReply.Builder reply = HeadProto.HeadBatchReply.newBuilder()
-                .setStart(Heads.encodeHead(update.ancestor()))
-                .setDeltas(Messages.wrapBuffer(update.deltas()));
+        HeadProto.HeadBatchReply.Builder reply =
+                HeadProto.HeadBatchReply.newBuilder().setStart(Heads.encodeHead(update.ancestor()));
         for (HeadProto.HeadBatch.Read read : batch.getReadsList()) {
             reply.addSealedReplies(answerRead(
                     read.getHost().toByteArray(), read.getSealedRequest().toByteArray()));
         }
-        return reply.build();
+        ByteArrayOutputStream prefix = new ByteArrayOutputStream();
+        CodedOutputStream output = CodedOutputStream.newInstance(prefix, PREFIX_BUFFER_LENGTH);
+        reply.build().writeTo(output);
+        output.writeTag(HeadProto.HeadBatchReply.DELTAS_FIELD_NUMBER, WireFormat.WIRETYPE_LENGTH_DELIMITED);
+        output.writeUInt32NoTag(update.deltas().readableBytes());
+        output.flush();
+        return Unpooled.wrappedBuffer(Unpooled.wrappedBuffer(prefix.toByteArray()), update.deltas());
     }
 
     /** One host's invalid request must not fail the batch. */

@@ -72,10 +72,8 @@ final class RelayedReadService implements AutoCloseable {
         boolean areVotersPublished = Set.copyOf(voters.get())
                 .equals(Set.copyOf(view.state().directory().getFederation().replicas()));
         try {
-            return Unpooled.wrappedBuffer(
-                    new HeadResponder(keys, view, feed.lostRegisters, history::findHead, areVotersPublished)
-                            .answerBatch(batch)
-                            .toByteArray());
+            return new HeadResponder(keys, view, feed.lostRegisters, history::findHead, areVotersPublished)
+                    .answerBatch(batch);
         } catch (IOException e) {
             throw new CompletionException(e);
         }

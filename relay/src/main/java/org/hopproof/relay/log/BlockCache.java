@@ -1,5 +1,6 @@
 package org.hopproof.relay.log;
 
+import com.google.protobuf.ByteString;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.util.ArrayList;
@@ -30,10 +31,10 @@ final class BlockCache {
      * Adds the {@code encoded} deltas that follow {@code start}, and returns the height after them. Unless they overlap the
      * cached ones, as after a forced recovery or a long pause, they replace them.
      */
-    long addBlocks(ChainHead start, byte[] encoded) {
+    long addBlocks(ChainHead start, ByteString encoded) {
         List<Block.Delta> received = new ArrayList<>();
         List<ChainHead> heads = new ArrayList<>(List.of(start));
-        for (ByteBuf input = Unpooled.wrappedBuffer(encoded); input.isReadable(); ) {
+        for (ByteBuf input = Unpooled.wrappedBuffer(encoded.asReadOnlyByteBuffer()); input.isReadable(); ) {
             Block.Delta delta = Block.Delta.readFrom(input);
             heads.add(delta.extendHead(heads.get(received.size())));
             received.add(delta);

@@ -176,8 +176,7 @@ final class ReplicaQueue {
         if (reply.getSealedRepliesCount() != reads.size()) {
             throw new BadInputException(reply.getSealedRepliesCount() + " replies came for " + reads.size() + " reads");
         }
-        long height = blocks.addBlocks(
-                Heads.decodeHead(reply.getStart()), reply.getDeltas().toByteArray());
+        long height = blocks.addBlocks(Heads.decodeHead(reply.getStart()), reply.getDeltas());
         for (int index = 0; index < reads.size(); index++) {
             reads.get(index).reply().complete(new Reply(reply.getSealedReplies(index), height));
         }

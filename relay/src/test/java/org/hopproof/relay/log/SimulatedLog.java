@@ -1,5 +1,6 @@
 package org.hopproof.relay.log;
 
+import io.netty.buffer.ByteBufUtil;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -101,9 +102,8 @@ final class SimulatedLog {
     byte[] answerBatch(ReadKeys keys, byte[] batch) {
         FeedView view = new FeedView(0, log.getState(), deltas, new StateHasher().computeDigest(getDirectory()));
         try {
-            return new HeadResponder(keys, view, LostRegisters.NONE, this::findHead, true)
-                    .answerBatch(Messages.parseMessage(HeadProto.HeadBatch.parser(), batch))
-                    .toByteArray();
+            return ByteBufUtil.getBytes(new HeadResponder(keys, view, LostRegisters.NONE, this::findHead, true)
+                    .answerBatch(Messages.parseMessage(HeadProto.HeadBatch.parser(), batch)));
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
