@@ -144,6 +144,7 @@ abstract class OperatorTestBase {
         for (String host : hosts) {
             startDaemon(host);
             waitForState(host, "ready");
+            Polling.waitUntil(host + " to be healthy", TIMEOUT, () -> tryRunAt(host, "status").status() == 0);
         }
     }
 
