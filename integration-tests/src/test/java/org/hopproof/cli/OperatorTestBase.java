@@ -144,7 +144,10 @@ abstract class OperatorTestBase {
         for (String host : hosts) {
             startDaemon(host);
             waitForState(host, "ready");
-            Polling.waitUntil(host + " to be healthy", TIMEOUT, () -> tryRunAt(host, "status").status() == 0);
+            Polling.waitUntil(
+                    host + " to be healthy",
+                    TIMEOUT,
+                    () -> tryRunAt(host, "status").status() == 0);
         }
     }
 
