@@ -48,3 +48,18 @@ P5, G1 and G3 to G5 hold. The claim above that no link is tested was too strong:
   origin, or end with `guess_limit = 0`. Neither is built.
 - An accuser that names a colluder as the origin learns how the accused lists the accuser.
 - One member can keep every member's alert firing. `budget block` should also mute a sender.
+
+So `send_reports` is off by default, and a mistyped provider shows only where the accused and its neighbor have turned it on.
+
+## A design that could be the default
+
+The test works because the forward depends on the accuser's link, and the attacker chooses the accuser. Each option below is unbuilt and unreviewed.
+
+| Option | Assessment |
+|---|---|
+| Forward only to a listed customer that lists the accused | No fix. A mistyped provider is exactly a customer that does not, and the attacker can still announce a path with a valley behind itself |
+| Charge the budget for each new pair of accuser and recipient | Bounds the right guesses, but wrong ones stay free, since they cause no report. And an honest leak to many neighbors would spend the budget |
+| **The accused verifies its own imports, and reports from that** | A provider can see by itself that a customer omits it, as `status` already does, and that a customer's route has a valley. That report depends on no third party, so it tests nothing. It covers the mistyped provider |
+| For a leak by the accused itself: forward only routes learned from a provider or a peer | The recipient cannot make the accused leak, so it cannot choose the accuser. But the accused must know the neighbor from its own routers, never from the accuser, or the rule becomes a test of the named link |
+
+The last two together, with `budget block` muting a sender, are the next step. Sending an accusation to one's own neighbor is safe already, and could be split from forwarding.

@@ -49,7 +49,7 @@ class LeakReportsTest {
         options.replicaCount = 1;
         options.hostCount = 2;
         options.hostConfigurer = (host, config) -> config.leaks =
-                new LeakSettings("http://127.0.0.1:" + receiver.getAddress().getPort(), 1, null, null);
+                new LeakSettings("http://127.0.0.1:" + receiver.getAddress().getPort(), 1, null, true);
         lab = Lab.createTemporary(
                 new Topology(List.of(
                         new Policy(1, NONE, new int[] {2}, new int[] {3, 4}),
