@@ -1,0 +1,77 @@
+# Giving routers facts instead of rejections
+
+## Problem
+
+A model that tried 0.4.0 as the operator of an exchange found that clients got a leak while the node said `rejected`. Outranking hides a route only from best-path
+selection, and `secondary`, ADD-PATH and a table for each client look past it. It also costs messages for each prefix, and needs a route that wins without being installed, which only BIRD and FRR have.
+
+## Decision
+
+Routers get the proven non-providers that current leaks rest on, and check on import. `FactTable` is the state machine.
+
+| Question | Chosen | Instead of |
+|---|---|---|
+| Source of the facts | A copy of the leak index, on change, pausing four times its duration | A second listener on the verifiers' threads. It would store each leaking route twice, and cost every user, since nobody knows beforehand who will ask for a filter |
+| Which facts | The one, or the pair, nearest to the verifier | All of a result's. A full-table leak then gives thousands, where one covers it |
+| The end of a fact | 23 s after its last leak, while its epoch is current | At once. The tag announces the route again, which ends its leak until the new verdict, so a lone leak would oscillate |
+| A fresh host outranks a stale one | The router decides, by a marker record; the watcher, by `is_fresh` | The stale host withdraws its facts. Without the log it cannot know that the other is fresh |
+| An exempt route under another leak's fact | Listed by prefix and first AS, up to 10,000 | Withholding the fact. One exempt origin would then let every full-table leak through. Translating the conditions fails for the leaker, and a ROA has one ASN |
+| The limit | The node looks up each leak's prefix in the router's table, twice a second | Counting leaks, which releases every large leak although it has alternatives. A route server has no limit: none of a leak's prefixes has another route there |
+| RTR history | A session id for each connection, and the difference to what it was last sent | Shared serials and deltas. The records are a few kilobytes |
+
+RTR notifies at once, although the draft allows one notification a minute.
+
+## What real routers did
+
+- **FRR cannot simply deny.** That looked best: no tag, no ties, no export rules. FRR 8 then reports the route as withdrawn, which was known. FRR 10.3 passed the differential test, and failed only once the
+  test also counted the listed leaks: it does not report the withdrawal of a denied route, so 4 of 67 had ended and stayed. FRR now tags.
+- **FRR applies a list line by line,** so a spare set of lists covers the rewrite.
+- **Rewriting any list makes FRR check every session that uses it,** and send all those routes over BMP again. With 20,000 routes and a leak of 2,000, a change sent the node 5,750 KiB.
+  Monitoring only after the policy, and loading only the changed lists, left 400 KiB. At full size the second step alone is in the table below.
+- **Alternation pays in FRR.** 400 patterns took 80 µs a route as 400 lines, and 5 µs as 10 lines. 4,096 patterns take 30 µs, which is 30 s for a full table.
+- **BIRD 3 lost a tagged route** that reached the node's table through two pipes, when one announced it and the other withdrew it. The IXP Manager skin now has one path for each route.
+- **OpenBGPD** was to use rejections over iBGP. But it has no route that wins and is not installed: `nexthop reject` would blackhole a leaked more specific prefix instead of following the covering route.
+  This was reasoned from its manual and not tried, since Debian's 7.7 writes no kernel routes. A second RIB for the node and a list of prefixes remove the leak, also on a route server.
+  In 7.7 a rule with a list of RIBs reaches only one of them, so every rule is written twice.
+
+## Vendors
+
+No vendor's router ran. What was checked:
+
+| | Meaning | Syntax |
+|---|---|---|
+| All four | A test interprets each expression, as whole ASNs or as characters, against the verdict rules | Lists have the form that bgpq4's source writes |
+| SR OS | | Every line of the filter, the tokens and the BMP file against Nokia's YANG modules of 26.7, by a throwaway script. They limit a group to 128 entries |
+| Junos, IOS XR, EOS | | Some statements were read against Batfish's grammars, the BMP ones against vendors' pages or published configurations. No parser ran |
+
+No source was found for what EOS does with `sub-route-map` in a `deny` entry. ARouteServer could not be installed, so its hooks run under a configuration that calls them as its templates do.
+IXP Manager's two sets of templates were rendered once with the skin and stand-ins for its models, and ran on BIRD 2 and 3.
+
+## Measured
+
+`benchmarks/leak-removal`: 1,000,000 routes from a provider, of which a customer leaks 180,000. Times end at a peer's last withdrawal. *Arrival* starts with the leak's first update, *standing* with the change
+from report-only to enforce, and *withdrawal* is the router's own time when the customer withdraws the leak. These were single runs on a busy machine.
+
+| Router | Mechanism | Arrival, s | Standing, s | Withdrawal, s |
+|---|---|---|---|---|
+| BIRD 3 | RTR | 2.6 | 5.6 | |
+| BIRD 3, 4 threads | RTR | 2.9 | 6.1 | |
+| BIRD 3 | Rejections | 6.2 | 4.3 | |
+| BIRD 3, no kernel table | RTR | 2.6 | 3.9 | 1.4 |
+| BIRD 3, no kernel table | Rejections | 6.1 | 3.1 | 1.5 |
+| FRR 10 | Filter, every list rewritten | 24.5 | 32.7 | 4.0 |
+| FRR 10 | Rejections | 39.6 | 18.6 | 8.2 |
+
+**The goal of 2 s is missed.** The routers stand in the way: a changed ASPA table makes BIRD filter all 1,180,000 routes again, on top of the 1.4 s that it needs to withdraw the leak at all.
+The wrong guess was that the walk in BIRD's filter language was the cost: loading the table took 23.9 s of CPU with it and 23.1 s without. Threads gained nothing.
+
+## Left out
+
+- With rejections over BGP, `rejected` still means sent. Neither BIRD nor FRR shows what it announces. Adj-RIB-Out would need a copy of every announced table, since a leak is announced before its verdict.
+- Holds and facts are in memory. A restarted node serves an empty filter until its routers have sent their tables again.
+
+## Next
+
+1. Give BIRD a table for each direction, so that a customer's leak does not make it filter the providers' tables again, as FRR's lists already avoid. It needs a second RTR session and an import function for each direction.
+2. Run the four vendors' formats, and ARouteServer, for real.
+3. Move the tutorial, which still shows rejections over BGP, to RTR or a generated filter.
