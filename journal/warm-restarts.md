@@ -28,7 +28,17 @@ Rejected:
 `bench restart --condition stripped --five-continents` sends a mass reset to cold verifiers, has some networks commit, stops and starts every host, and sends the same routes. The share that commits is that of an hour, a day, or all.
 Routes whose peering has lost both tokens are left out, as in every such run. No verdict was wrong, and no budget ran out.
 
-With 2,000 networks on 5 hosts, 30 routers, 5,000 updates/s and seed 11, on 10 cores of a busy machine, 81.5% were in time cold, and 100% after every network had committed.
+`--networks 6000 --hosts 10 --rate 30000 --routers 50` on 32 otherwise idle cores of an AMD EPYC, JDK 17, seeds 70 to 75. Each pair is 963cdc51 and 30c6d20a, which have the same verifier.
+The virtual cores waited 7 to 58 s for real ones.
+
+| Variant | Cold: in time, % | After the restart | Goal | Questions, % of the cold start's | Leaks proven, % |
+|---|---|---|---|---|---|
+| `hour` | 89.5, 91.6 | 100, 100 | | 0.96, 0.68 (goal: 2% of the bytes) | 100, 100 |
+| `day` | 90.4, 87.8 | 100, 100 | 99.9 | 17.4, 17.3 | 100, 100 |
+| `every-epoch` | 91.1, 89.8 | 100, 100 | 99.5 | 93.2, 89.8 | 100, 100 |
+
+The cold misses are live questions across oceans: a model's simulation found at most 70.5% in time for a route that must ask one prover live, and 53% for two. The background refresh runs before the measured phase,
+so the counts omit its questions. No larger federation was measured, and the routes are the same before and after, with no new link.
 
 The refresh's own gain is from smaller labs on a busy machine, so it is approximate. Without it, with 3,000 networks, 99.72% were in time after a day and 99.14% after every epoch, and 2% of the questions were live:
 peerings with one end's token, and leaks. With it, with 2,000 networks, 100% were in time after every epoch, and 2 of 31,404 questions were live.
@@ -45,7 +55,7 @@ A throwaway program saved a cache of 124,000 links in a directory of 78,643 ASNs
 ## Left to do
 
 - No lab has measured verdicts during a save, only the lock's hold times above.
-- `bench restart` counts questions, not bytes, and does not count the mirror's.
+- `bench restart` counts questions, not bytes, and counts neither the mirror's nor the refresh's.
 - Links are refreshed in the background only after a restart. While a host runs, an unwatched link that needs a live answer waits for its next route.
 - A link stays in the file until the cache evicts it. The design would forget it after 30 days without a route.
 - A crash in a host's first 10 minutes leaves the previous file, or none.
