@@ -5,12 +5,12 @@ the [manual](../docs/README.md) describes the present.
 
 ## Commitments and privacy
 
-- [commitment-tree](commitment-tree.md): A Merkle tree of arity 3 with a leaf for every listed ASN.
+- [commitment-tree](commitment-tree.md): A Merkle tree of arity 3 with a leaf for every listed ASN. **Superseded** by [commitment-format-2](commitment-format-2.md).
 - [peer-claims](peer-claims.md): A peering opens only with pads that a link token releases.
 - [charged-quarter](charged-quarter.md): Only a secret quarter of the non-neighbors costs budget.
 - [collusion](collusion.md): One limit on wrong guesses, shared by all queriers. Its first benchmark and budget are **superseded** by [charged-quarter](charged-quarter.md).
 - [answer-tokens](answer-tokens.md): Only a `provider` answer renews an answer token. Its public subjects and secret limits are **superseded** by [charged-quarter](charged-quarter.md).
-- [budget-ledger](budget-ledger.md): A charge waits for the disk and for a checkpoint in the log. Its barrier for free answers is **superseded** by [charged-quarter](charged-quarter.md).
+- [budget-ledger](budget-ledger.md): A charge waits for the disk and for a checkpoint in the log. **Superseded** by [private-record](private-record.md).
 - [customer-cone](customer-cone.md): Answering only the customer cone was rejected.
 - [subject-limit](subject-limit.md): A cap on each client's subjects without a token. **Superseded.** The cap was removed, because it let leaks pass.
 - [stripped-routes](stripped-routes.md): What the default budget proves on routes without tokens.
@@ -18,17 +18,20 @@ the [manual](../docs/README.md) describes the present.
 - [sealed-answer-review](sealed-answer-review.md): A model's review of sealed answers.
 - [commitment-format-2](commitment-format-2.md): A tiered BLAKE3 tree with 378-byte answers: the format, its kernels and candidates, and the steps to wire it in.
 - [public-threshold](public-threshold.md): No provider is exempt from the budget. The exemption let one member list providers, and proved no leak. It **supersedes** that part of budget-ledger and bug-public-provider-at-standby.
+- [member-reports](member-reports.md): Reports of leaks between members, why a verifier names itself only to its neighbor, and why sending is off.
+- [warm-restarts](warm-restarts.md): Saved links and mirror, lookup tokens, and the refresh after a restart.
 
 ## Provers and standbys
 
 - [pending-tree](pending-tree.md): A question names the root, so that a standby can answer a new epoch without the log.
-- [read-barrier](read-barrier.md): A host catches up with the log and the other hosts before an operator's read.
-- [commit-recovery](commit-recovery.md): One thread reconciles the store with the log.
-- [standby-replication](standby-replication.md): Up to three hosts share a network's tree and secrets. Its order of a change's steps is **superseded** by [fenced-changes](fenced-changes.md).
-- [fenced-changes](fenced-changes.md): Each policy change is one fenced value.
-- [in-sync-set](in-sync-set.md): An in-sync set orders the changes of customers that the log must not show.
+- [read-barrier](read-barrier.md): A host catches up with the log and the other hosts before an operator's read. **Superseded** by [private-record](private-record.md).
+- [commit-recovery](commit-recovery.md): One thread reconciles the store with the log. **Superseded** by [private-record](private-record.md).
+- [standby-replication](standby-replication.md): Up to three hosts share a network's tree and secrets. **Superseded** by [private-record](private-record.md).
+- [fenced-changes](fenced-changes.md): Each policy change is one fenced value. **Superseded** by [private-record](private-record.md).
+- [in-sync-set](in-sync-set.md): An in-sync set orders the changes of customers that the log must not show. **Superseded** by [private-record](private-record.md).
 - [private-record](private-record.md): The host's side of the private record: decisions, the simulation with its planted faults, and the time to acknowledge a change.
-- [private-record-switch](private-record-switch.md): What nodes and commands still need before they use the record, and what can then be deleted.
+- [private-record-switch](private-record-switch.md): How the hosts came to use the record: one sync, forks, unbuilt trees, and the time of a change and of a lab's start.
+- [member-commands](member-commands.md): How `backup`, `restore`, `move`, `standby` and `rotate` work on the record.
 - [policy-checks](policy-checks.md): Refusing a change that cuts the network off, the warnings of `status`, and undecided routes.
 
 ## The log
@@ -44,6 +47,7 @@ the [manual](../docs/README.md) describes the present.
 - [registers](registers.md): Each network's encrypted record at the replicas: its store, its digest and what others can learn.
 - [log-resume](log-resume.md): 4 of 5 replicas continue after raising their terms; hosts return to their first replica.
 - [earlier-releases](earlier-releases.md): Why daemons no longer talk to earlier ones, how they refuse them, and the feature level.
+- [head-reads](head-reads.md): Read keys against a TLS tunnel, the simulation, four reconnection storms, and snapshots off the Raft thread.
 
 ## Relays and transport
 
@@ -59,6 +63,9 @@ the [manual](../docs/README.md) describes the present.
 - [host-cost](host-cost.md): Batching lowers a question's cost outside the verifier. The verifier's prefetching is **superseded** by [verifier-pipeline](verifier-pipeline.md).
 - [relay-bandwidth](relay-bandwidth.md): A relay's shared window, grants and refusals. It replaces the design of lookup-overload.md.
 - [relay-failover](relay-failover.md): Replacing silent relays, reports in place of probes, sessions at first use, and the size of the store.
+- [pacing](pacing.md): One rule for the poll interval, and why pacing caused none of three missed goals.
+- [bytes-and-threads](bytes-and-threads.md): The cost of links, streams, the relay's lookup and the load generator; JVM options that failed.
+- [client-send-rate](client-send-rate.md): A flood of known paths, and the client's limit.
 
 ## The verifier
 
@@ -79,6 +86,7 @@ the [manual](../docs/README.md) describes the present.
 - [small-node](small-node.md): The start and the memory of one network on 2 cores.
 - [steady-latency](steady-latency.md): Pauses and pacing under a light load, and one fast router.
 - [verifier-tables](verifier-tables.md): Overlapping the verifier's cache misses, stored results, 30 bytes a route, idle caches, and why 1.3 µs is out of reach so far.
+- [verifier-instructions](verifier-instructions.md): Deciding from the last answer halves the instructions of a cold update; why 1.3 µs is still out of reach.
 - [host-overload](host-overload.md): Refusal before parsing, fair queues for sessions, and the stream's cost. It replaces the admission rules of overload.md.
 - [node-start](node-start.md): A warm-up of fixed size, and the JVM's cache.
 - [stated-role](stated-role.md): A stated role alone decides `leak_proven`, and `audit` does not trust it.
@@ -101,6 +109,8 @@ the [manual](../docs/README.md) describes the present.
 - [unrouted-limit](unrouted-limit.md): What the limit on unrouted prefixes counts, and what it releases.
 - [router-standards](router-standards.md): Each difference of BGP, BMP and enforcement from the standards, changed or kept.
 - [standards-review](standards-review.md): Differences from the standards and unsafe defaults: which are fixed, and why the others are not.
+- [router-tables](router-tables.md): BGP and BMP decode each set of attributes once; 3,000 sessions; TCP-MD5 and the reload.
+- [import-filters](import-filters.md): Facts over RTR and generated filters in place of rejections; what FRR, BIRD and OpenBGPD did.
 
 ## Tests and measurements
 
@@ -120,6 +130,7 @@ the [manual](../docs/README.md) describes the present.
 - [performance-0.3.0](performance-0.3.0.md): Release 0.3.0 against 0.2.0 and the first version, and the figures of commits 3e015ca, 896ac7d and 6530279.
 - [performance-0.4.0](performance-0.4.0.md): What the fixes of release 0.4.0 cost.
 - [time-table](time-table.md): Where the time goes on 500 machines, and how each benchmark measures that.
+- [time-table-format-2](time-table-format-2.md): The same runs with format 2, the private record and reads through relays.
 - [real-topology](real-topology.md): CAIDA's topology with default settings, and the failure of its largest network.
 - [testing-0.5.0](testing-0.5.0.md): What a model that wrote none of the code tried on real processes: what held, what broke, and which tests became less strict.
 
