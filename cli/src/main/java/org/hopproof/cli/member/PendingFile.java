@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import org.hopproof.core.BadInputException;
 import org.hopproof.net.DurableFiles;
 
 /**
@@ -14,6 +15,15 @@ import org.hopproof.net.DurableFiles;
  * the log lacks.
  */
 record PendingFile(Path target) {
+    /** For a file of the option {@code --output}. */
+    static PendingFile ofOutput(Path target) {
+        Path directory = target.toAbsolutePath().getParent();
+        if (directory == null || !Files.isDirectory(directory)) {
+            throw new BadInputException("--output " + target + ": the directory " + directory + " does not exist");
+        }
+        return new PendingFile(target);
+    }
+
     Path getPath() {
         return target.resolveSibling("." + target.getFileName() + ".pending");
     }

@@ -45,7 +45,7 @@ public final class RecoveryKeyCommand {
             @Mixin ReportOptions report)
             throws IOException {
         NodeFiles files = config.loadFiles();
-        PendingFile file = new PendingFile(outputFile == null ? files.getRecoveryKeyFile(asnText) : outputFile);
+        PendingFile file = PendingFile.ofOutput(outputFile == null ? files.getRecoveryKeyFile(asnText) : outputFile);
         if (Files.exists(file.target())) {
             throw new BadInputException(file.target() + " already exists; move it away, or name another --output");
         }

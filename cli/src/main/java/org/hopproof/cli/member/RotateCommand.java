@@ -147,7 +147,8 @@ public final class RotateCommand {
             }
         }
         for (Map.Entry<Path, String> entry : credentialByFile.entrySet()) {
-            files.createProfile(asn, entry.getValue()).save(new PendingFile(entry.getKey()).getPath());
+            files.createProfile(asn, entry.getValue())
+                    .save(PendingFile.ofOutput(entry.getKey()).getPath());
         }
         session.submitWithFiles(
                 asn,

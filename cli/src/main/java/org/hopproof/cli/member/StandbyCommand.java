@@ -102,7 +102,7 @@ public final class StandbyCommand {
             throw new BadInputException("--address " + address + " is a host of the network already");
         }
         NetworkOrigin origin = files.selectNetwork(network.asnText);
-        PendingFile file = new PendingFile(outputFile);
+        PendingFile file = PendingFile.ofOutput(outputFile);
         AccessFile key = selectInvitationKey(file, origin, address);
         WriterKey standby = new WriterKey(key.deriveIdentity());
         try (RecordSession session = RecordSession.openForNode(files, List.of(origin))) {

@@ -115,7 +115,8 @@ public final class StatusCommand implements Callable<Integer> {
                         log.listedAsnCount(),
                         log.syncAgeMs() == null ? "never synced" : "synced " + log.syncAgeMs() + " ms ago"));
         output.println("network:    " + network.receivedQuestions() + " questions received");
-        output.println("sealing:    " + describeSealing(network.sealing()));
+        output.println("sealing:    "
+                + (network.epoch() == 0 ? "no commitment is served" : describeSealing(network.sealing())));
         output.println("leaks:      " + network.leakCount() + " routes in " + network.openIncidentCount() + " incidents"
                 + (network.heldLeakCount() > 0 ? "; " + network.heldLeakCount() + " routes are only held" : "")
                 + (network.unknownIncidentCount() > 0

@@ -5,6 +5,7 @@ import static org.hopproof.net.Polling.waitUntil;
 
 import java.io.IOException;
 import java.nio.file.Files;
+import java.util.List;
 import org.hopproof.prover.Prover;
 import org.junit.jupiter.api.Test;
 
@@ -59,6 +60,14 @@ class StandbyCommandTest extends MemberTestBase {
         run(join);
 
         assertThat(listHosts(startNode("second"))).containsExactly(loadFingerprint("first"), loadFingerprint("second"));
+    }
+
+    @Test
+    void namesAMissingOutputDirectory() {
+        for (String command : List.of("standby add --address second.example.net:8475", "recovery-key create")) {
+            assertThat(runWithStatus(2, command + " --config @first/node.toml --output @missing/file"))
+                    .contains("missing does not exist");
+        }
     }
 
     @Test
