@@ -29,6 +29,7 @@ import org.hopproof.net.Transport;
 import org.hopproof.node.Host;
 import org.hopproof.node.HostSettings;
 import org.hopproof.node.Node;
+import org.hopproof.prover.ProverStatus;
 import org.hopproof.router.enforcement.Enforcement;
 import org.hopproof.router.session.RouterListener;
 import org.hopproof.transport.RelaySettings;
@@ -219,6 +220,14 @@ public final class NodeDaemon implements Closeable {
         public @Nullable Verifier findVerifier(int asn, String credential) {
             Node node = host.findNode(asn);
             return node != null && node.authenticate(credential) != null ? node.getVerifier() : null;
+        }
+
+        @Override
+        public boolean isAwaitingCredentials(int asn) {
+            Node node = host.findNode(asn);
+            return node != null
+                    && node.getProver().getStatus().state() == ProverStatus.State.STARTING
+                    && node.getProver().findRecord() == null;
         }
 
         @Override

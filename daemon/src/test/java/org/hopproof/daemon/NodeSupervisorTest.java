@@ -1,6 +1,7 @@
 package org.hopproof.daemon;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.hopproof.net.Polling.waitUntil;
 
 import java.io.IOException;
@@ -17,6 +18,7 @@ import org.hopproof.log.client.InMemoryLog;
 import org.hopproof.log.register.LogState;
 import org.hopproof.net.Address;
 import org.hopproof.net.Environment;
+import org.hopproof.net.FileTrees;
 import org.hopproof.net.Identity;
 import org.hopproof.prover.store.Provisioning;
 import org.hopproof.prover.store.Provisioning.ProvisionedNetwork;
@@ -74,6 +76,30 @@ class NodeSupervisorTest {
             waitUntil(() -> verifyRoute(supervisor.getDaemon(), networks.get(0)) == Verdict.VALID);
             assertThat(log.getDirectory().getEpoch(log.getDirectory().findIndex(3)))
                     .isEqualTo(2);
+        }
+    }
+
+    @Test
+    void nodeOnAnEmptyDiskDoesNotDenyAValidCredentialBeforeItsFirstSync(@TempDir Path directory) throws IOException {
+        ProvisionedNetwork network = Provisioning.provisionHost(directory, List.of(new Policy(1, NONE, NONE, NONE)))
+                .get(0);
+        log.admit(List.of(network.admission()));
+        Identity identity = Identity.generate();
+        NodeConfig config = createConfig(directory);
+        config.dataDirectory = "data";
+        try (NodeDaemon daemon = NodeDaemon.start(config, identity, log, Environment.SYSTEM)) {
+            daemon.whenReady().join();
+        }
+        FileTrees.delete(directory.resolve("data"));
+        log.setAvailable(false);
+        try (NodeDaemon daemon = NodeDaemon.start(config, identity, log, Environment.SYSTEM);
+                VerifyClient client = new VerifyClient()) {
+            ClientProfile profile = daemon.createProfile(1, network.routerCredential());
+            assertThatThrownBy(client.openSession(profile)::join).hasMessageContaining("is starting");
+
+            log.setAvailable(true);
+            daemon.whenReady().join();
+            client.openSession(profile).join();
         }
     }
 }

@@ -191,6 +191,10 @@ final class ServerConnection extends FrameDecoder {
             throw new CorruptedFrameException("session " + Integer.toUnsignedString(sessionId) + " is already open");
         }
         int asn = (int) INT.get(bytes, body + 4);
+        if (authenticator.isAwaitingCredentials(asn)) {
+            // A client takes a denial as final, and reconnects after an error.
+            throw new CorruptedFrameException("the node of " + Asn.format(asn) + " is starting; connect again");
+        }
         String credential = new String(bytes, body + 8, Math.min(bodyLength - 8, MAX_CREDENTIAL_LENGTH), UTF_8);
         Verifier verifier = bodyLength - 8 > MAX_CREDENTIAL_LENGTH ? null : authenticator.findVerifier(asn, credential);
         if (verifier == null) {

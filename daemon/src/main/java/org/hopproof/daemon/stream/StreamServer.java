@@ -36,6 +36,11 @@ public final class StreamServer implements AutoCloseable {
         @Nullable
         Verifier findVerifier(int asn, String credential);
 
+        /** Returns whether the host runs {@code asn} and has yet to fetch its credentials from the log. */
+        default boolean isAwaitingCredentials(int asn) {
+            return false;
+        }
+
         /** When this value changes, open sessions are authenticated again. The default suits fixed credentials. */
         default long getCredentialVersion() {
             return 0;
