@@ -84,3 +84,4 @@ binding is a second write for each network. Decrypting the host's own writes is 
 - The mirror has one sync in flight, so an acknowledgement can wait for a periodic read through a slow relay, and a write can delay that read. Neither was measured across continents.
 - The relays' rate limit could tell the host, which would then fail at once and name the time to wait.
 - `federation show` still calls the host in the directory's old committer slot the committer.
+- A node on an empty disk denied valid credentials on the stream until its first sync, which a model found in a fault run. It now closes the connection instead. A node on an old disk still denies a newer credential until then.
