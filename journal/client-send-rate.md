@@ -28,7 +28,15 @@ The last three were traced on a machine with a load average of 60 to 170, on whi
 
 ## Results
 
-On that machine, 3,000,000/s for 4 s then gave 359,000/s in time, and 97% for the small routers. Every route had its verdict 18 s later.
+`bench host-overload --hosts 2 --flood table`, one run each on reserved cores of a loaded machine. The first row has 6,000 networks, floods of 2 s and a profiler, and the second 3,000 networks and 3 s.
+
+| | Most in time, thousands/s | Flood, thousands/s | In time | Small routers, % | Routes lost |
+|---|---|---|---|---|---|
+| Before | 900 | 2,400 | 4 | 38 | 0 |
+| ac166206 | 846 | 3,000 | 450 | 97 | 0 |
+
+**That is about half of the peak, against a goal of 90%.** Ten times the capacity was not run. Three runs on an idle machine were cut off by too short a timeout.
+Below capacity the whole host needed 1.9 µs a route at 300,000/s and 1.3 to 1.5 µs at 900,000 to 1,000,000/s, where the goal is 1.5.
 
 ## What stands in the way
 
