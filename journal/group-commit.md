@@ -41,7 +41,7 @@ samples, and the Raft threads a third. Of those, 37% took snapshots, 17% hashed,
 
 **The tail is the snapshot.** After each 48 MiB of entries the Raft thread encodes, writes and syncs about 37 MB, and every replica does so at the
 same entry. At 100 changes/s that is once in 80 s. The state is immutable, so another thread could write the image while the old file still takes
-appends. That touches `RaftFile`'s marker and the store's generations, and is not done.
+appends. That touches `RaftFile`'s marker and the store's generations, and was [done later](head-reads.md#snapshots-off-the-raft-thread).
 
 ## Design
 
@@ -59,7 +59,7 @@ appends. That touches `RaftFile`'s marker and the store's generations, and is no
 expiring: 17,000 bytes, where its share was 200,000. The successor now inherits the start tag. Reading the code for that showed that one limited proposal
 also held up the operator and private writes, which now wait in a set of their own.
 
-**Missed: a replica still sends hosts × changes bytes,** 49 for each commit to each host. Only blocks from relays remove that, and until then the limit is
+**Missed then, and [solved since](head-reads.md): a replica still sends hosts × changes bytes,** 49 for each commit to each host. Only blocks from relays remove that, and until then the limit is
 too high for the replicas' own links. `SyncResponse` is already split for it: a header of one length, and a `DirectoryUpdate` that is the same for all
 hosts at one height. The header still needs the directory's digest, which `DirectoryFeed` has for each height.
 
@@ -80,9 +80,3 @@ The log was not the cause: each replica used about 0.2 cores. There are two othe
 2. **`replay` sent one provider's changes of customers one at a time,** at about 45 ms each. That is the 90 s.
 
 The first goes when all queued changes of a network share one write of its record. The goal of 1 s for each change is not met until then.
-
-## Next
-
-1. Head reads and blocks through relays.
-2. The snapshot off the Raft thread.
-3. The readers of snapshots of version 1 are still branches in `log.directory`, and not in a `migration` package.

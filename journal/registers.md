@@ -28,8 +28,7 @@ and new ways for members to observe each other.
 commands. A network's limits are checked after its writer, or a refusal would date its writes. A command outside a transaction is refused for the register only
 if it would otherwise apply, so a replayed one shows nothing. The response to a head read has one length; protobuf would have omitted its `false`.
 
-Anyone can learn that a member has a register. `syncs_total` and `client_sessions` will rise with a write, without naming the network; that matters once hosts
-connect only to write.
+Anyone can learn that a member has a register. `syncs_total` and `client_sessions` rose with a write until [head reads](head-reads.md) made them count only periodic reads.
 
 ## At 100,000 networks
 
@@ -46,8 +45,6 @@ connect only to write.
 ## Left for the switch
 
 - `force-recovery` keeps the registers as of the last entry that agrees with the history. It must then say that revoked tokens and spent budget can return.
-- The manual and the threat model do not mention registers or their limits: 50 writes/s, 1 MiB/s with a burst of 32 MiB, and 1 MiB for each.
-  `replica_lacks_ciphertexts` has no alert rule.
 - A host with many networks sends all of their hashes, about 40 bytes each, at each sync in which one differs.
 - A damaged ciphertext is noticed only when it is read. A store whose structure is damaged is set aside as a whole, and fetched again.
 - A follower that fetches a snapshot's ciphertexts drops its leader's offers, so it can show as `electing` meanwhile. That path is tested only at a small size.
