@@ -130,10 +130,12 @@ the [manual](../docs/README.md) describes the present.
 - [performance-history](performance-history.md): The figures of commit 605fa24. **Superseded** by [performance](../docs/reference/performance.md).
 - [performance-0.3.0](performance-0.3.0.md): Release 0.3.0 against 0.2.0 and the first version, and the figures of commits 3e015ca, 896ac7d and 6530279.
 - [performance-0.4.0](performance-0.4.0.md): What the fixes of release 0.4.0 cost.
+- [performance-0.5.0](performance-0.5.0.md): The highest rate against 0.4.0, and why two relays gained nothing.
 - [time-table](time-table.md): Where the time goes on 500 machines, and how each benchmark measures that.
 - [time-table-format-2](time-table-format-2.md): The same runs with format 2, the private record and reads through relays.
 - [real-topology](real-topology.md): CAIDA's topology with default settings, and the failure of its largest network.
 - [testing-0.5.0](testing-0.5.0.md): What a model that wrote none of the code tried on real processes: what held, what broke, and which tests became less strict.
+- [testing-record-and-format-2](testing-record-and-format-2.md): Faults on real processes, a review of format 2 and the reports, and which changed tests are as strict.
 
 ## Bugs
 
