@@ -27,7 +27,7 @@ RTR notifies at once, although the draft allows one notification a minute.
   test also counted the listed leaks: it does not report the withdrawal of a denied route, so 4 of 67 had ended and stayed. FRR now tags.
 - **FRR applies a list line by line,** so a spare set of lists covers the rewrite.
 - **Rewriting any list makes FRR check every session that uses it,** and send all those routes over BMP again. With 20,000 routes and a leak of 2,000, a change sent the node 5,750 KiB.
-  Monitoring only after the policy, and loading only the changed lists, left 400 KiB. At full size the second step alone is in the table below.
+  Monitoring only after the policy, and loading only the changed lists, left 400 KiB. At full size the second step alone took an arriving leak from 24.5 s to 3.3 s, and a standing one from 32.7 s to 16.9 s.
 - **Alternation pays in FRR.** 400 patterns took 80 µs a route as 400 lines, and 5 µs as 10 lines. 4,096 patterns take 30 µs, which is 30 s for a full table.
 - **BIRD 3 lost a tagged route** that reached the node's table through two pipes, when one announced it and the other withdrew it. The IXP Manager skin now has one path for each route.
 - **OpenBGPD** was to use rejections over iBGP. But it has no route that wins and is not installed: `nexthop reject` would blackhole a leaked more specific prefix instead of following the covering route.
@@ -50,7 +50,7 @@ IXP Manager's two sets of templates were rendered once with the skin and stand-i
 ## Measured
 
 `benchmarks/leak-removal`: 1,000,000 routes from a provider, of which a customer leaks 180,000. Times end at a peer's last withdrawal. *Arrival* starts with the leak's first update, *standing* with the change
-from report-only to enforce, and *withdrawal* is the router's own time when the customer withdraws the leak. These were single runs on a busy machine.
+from report-only to enforce, and *withdrawal* is the router's own time when the customer withdraws the leak. The [manual](../docs/reference/performance.md#removing-a-leak) has the last runs. These earlier ones were single, on a busy machine.
 
 | Router | Mechanism | Arrival, s | Standing, s | Withdrawal, s |
 |---|---|---|---|---|
@@ -64,6 +64,10 @@ from report-only to enforce, and *withdrawal* is the router's own time when the 
 
 **The goal of 2 s is missed.** The routers stand in the way: a changed ASPA table makes BIRD filter all 1,180,000 routes again, on top of the 1.4 s that it needs to withdraw the leak at all.
 The wrong guess was that the walk in BIRD's filter language was the cost: loading the table took 23.9 s of CPU with it and 23.1 s without. Threads gained nothing.
+With a kernel table, the customer's own withdrawal took 2.1 to 5.9 s in BIRD and 3.9 s or more in FRR, so no mechanism could have met the goal on this machine. No idle machine was measured, and FRR only once.
+
+Filters are recommended for every router: an arriving leak goes 1.7 to 2.2 times as fast on BIRD and 12 times on FRR, most of it is never announced, and no further prefix is. They have two costs.
+A leak that already stands leaves BIRD about a fifth later than with rejections. And FRR's BMP sends 148 MiB for the table, where its BGP session sends 22 MiB.
 
 ## Left out
 
