@@ -6,7 +6,10 @@ import java.nio.file.Files;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import org.hopproof.daemon.NodeConfig;
+import org.hopproof.http.api.HttpSettings;
 import org.hopproof.lab.cluster.Polling;
+import org.hopproof.net.Address;
 import org.hopproof.net.FileTrees;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
@@ -69,6 +72,23 @@ class StandbyCommandsTest extends OperatorTestBase {
         assertThat(history.get("versions").get(0).get("customers")).hasSize(9);
         assertThat(readJson("second", "policy history")).isEqualTo(history);
         assertThat(readJson("third", "policy history")).isEqualTo(history);
+    }
+
+    @Test
+    void originalSaysMovedOnceARestoredCopyHasStartedElsewhere() throws Exception {
+        saveBackup("first");
+        run("restore --config @copy/node.toml --input @backup --passphrase-file @passphrase");
+        NodeConfig config = NodeConfig.load(root.resolve("copy/node.toml"));
+        config.peerListen = Address.parse(takeAddress());
+        config.streamListen = Address.parse(takeAddress());
+        config.http = HttpSettings.of(Address.parse(takeAddress()));
+        config.save(root.resolve("copy/node.toml"));
+
+        startDaemon("copy");
+        waitForState("first", "moved");
+
+        stopDaemons("copy", "first");
+        startHosts("first");
     }
 
     @Test
