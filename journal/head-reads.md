@@ -61,7 +61,7 @@ Each was a way in which a short delay made thousands of hosts reconnect. The sim
 
 ## Measurements
 
-`bench log-hosts` with phases of 15 s, on an otherwise idle VM of 32 cores (AMD EPYC), JDK 17, every JVM sized for 4 cores. **One run.** The CPUs waited 4 s for the hypervisor.
+`bench log-hosts` with phases of 15 s, on an otherwise idle VM of 32 cores (AMD EPYC), JDK 17, every JVM sized for 4 cores. **One run of each size.** In the first, the CPUs waited 4 s for the hypervisor.
 CPU time includes the JIT and the lab's reporting. The commits are register writes, each over a new direct connection. No host was stale or wrong, and no write failed.
 
 | 10,000 hosts, 2 relays | Busiest replica, cores | All replicas, µs/host/s | Relays, µs/host/s | Bytes/host/s from relays | From replicas | Oldest sync, s |
@@ -72,8 +72,20 @@ CPU time includes the JIT and the lab's reporting. The commits are register writ
 | The same, leader killed | 0.54 | 100 | 79 | 9,329 | 262 | 7.6 |
 | Its restart | 0.85 | 112 | 49 | 1,255 | 0.1 | 5.1 |
 
-**There is no complete run at 100,000 hosts.** On 22 shared cores, with 200 cold hosts, all had synced after 114 s, bound by CPU. Samples of one replica's threads added up to about 1.7 cores during that start,
-and about 0.7 after it. I had to end that run before it printed its table. On 16 cores at a load average of over 100, four fifths had started after 230 s, and 100,000 calls to relays had timed out.
+| 100,000 hosts, 10 relays | Busiest replica, cores | All replicas, µs/host/s | Relays, µs/host/s | Bytes/host/s from relays | From replicas | Oldest sync, s |
+|---|---|---|---|---|---|---|
+| General start, **200 cold**: 79 s | 2.35 | 69 | 96 | 634 | 70 | 21.7 |
+| The next 15 s, with the remaining keys | 2.20 | 61 | 86 | 51 | 0 | 7.8 |
+| Idle | 0.97 | 28 | 77 | 44 | 0 | 5.1 |
+| 100 commits/s offered, 78 done | 0.69 | 20 | 80 | 4,138 | 22 | 16.5 |
+| The same, leader killed, 121 done | 0.91 | 17 | 95 | 9,219 | 42 | 19.4 |
+| Its restart | 1.42 | 24 | 78 | 884 | 0 | 5.3 |
+
+That run averaged 25 of the 32 cores, and its CPUs waited 12 s. Syncs and writes fell behind in the phases with commits, probably because the simulated hosts lacked CPU time, so those rows understate
+the cost of a sync every 5 s. Replicas were not pinned to 4 cores. A relay's cost for each host rose with the federation; about a third of it, in a sample of threads, is the lab's own reporting, which is linear in the directory.
+A general start with all 100,000 hosts cold moves 2.4 TB, and was not run.
+
+**Runs that did not finish:** on 16 cores at a load average of over 100, four fifths of 100,000 hosts had started after 230 s, and 100,000 calls to relays had timed out.
 On that busy machine a cold start of 10,000 hosts on 2 relays also had 14,000 timeouts.
 
 ## Snapshots off the Raft thread
@@ -85,7 +97,7 @@ first flush after that appends the entries since the snapshot and renames it.
 
 ## Next
 
-0. Run `bench log-hosts --hosts 100000` three times on an idle machine, also with many cold hosts, and `bench log-load`.
+0. Repeat `bench log-hosts --hosts 100000` with the hosts on other machines, all cold, and find why the oldest sync was 19 to 22 s. Run `bench log-load`.
 1. **A general restart still costs hosts × hosts bytes.** Each host publishes a new message key, which every host then receives: about 90 bytes × 100,000 each, from the relays. The limit on all members' commands spreads that
    over about a minute at 100 relays. `bench log-hosts` publishes no routes, and should.
 2. **A host that is not yet bound, or has no route, gets its snapshot from a replica.** A federation whose members all join on one day still pays that. Relays could accept a member's grant.
