@@ -376,6 +376,7 @@ the [manual](../docs/README.md) describes the present.
 - [page-omitted-queriers](bug-page-omitted-queriers.md): The page silently listed only 50 queriers, and only the last pending block.
 - [page-replaced-exemption](bug-page-replaced-exemption.md): Exempting a prefix again on the page silently dropped the expiry and the comment.
 - [page-result-under-other-input](bug-page-result-under-other-input.md): The page showed a result under a path or role that it was not for.
+- [page-test-shared-budget](bug-page-test-shared-budget.md): One run of `PageTest` in 16 found a budget near its limit.
 - [page-tokens-after-sign-out](bug-page-tokens-after-sign-out.md): After a sign-out, the next network saw the previous one's route and link tokens.
 - [page-unacknowledged-switch](bug-page-unacknowledged-switch.md): The page showed a mode switch as failed although it took effect, or the old mode after a saved one.
 - [page-unknown-as-none](bug-page-unknown-as-none.md): The page showed lists that it had not loaded as empty, and leaks with a lapsed proof as ended.

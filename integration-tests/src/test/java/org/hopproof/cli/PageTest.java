@@ -357,8 +357,9 @@ class PageTest extends PageTestBase {
     void warnsThatAWrongPathSpendsABudget() throws Exception {
         signIn(lab.getProfile(VERIFIER));
         browser.awaitText("#verify-panel .hint", "spends the privacy budgets");
+        // A secret key decides which guesses are charged, so no other test may assert on these networks' budgets.
         for (int count = 1; count <= 2; count++) {
-            submitPath("64503 " + STUBS[0] + " " + STUBS[count]);
+            submitPath("64503 " + STUBS[5] + " " + STUBS[5 + count]);
             browser.awaitText("#budget-warning", "unconfirmed links in this tab: " + count);
         }
         submitPath("64503 " + STUBS[3]);
