@@ -8,7 +8,7 @@
     <version>0.5.0</version>
   </parent>
   <artifactId>hopproof-known-issues</artifactId>
-  <description>Reproductions of the README's known issues on real processes, which are expected to fail</description>
+  <description>Reproductions of the known issues on real processes, which are expected to fail</description>
 
   <properties>
     <test.threadsPerCore>0.2</test.threadsPerCore>

@@ -41,12 +41,12 @@ class KnownIssuesTest {
     }
 
     @Test
-    void everyCaseHasItsScriptAndALineInTheReadme() throws IOException {
-        String readme = Files.readString(ROOT.resolve("README.md"));
+    void everyCaseHasItsScriptAndARowInTheManual() throws IOException {
+        String page = Files.readString(ROOT.resolve("docs/known-issues.md"));
         for (String command : listCommands()) {
             Path script = SCRIPTS.resolve(command.split(" ", 2)[0]);
             assertThat(script).isRegularFile();
-            assertThat(readme).contains(script.getFileName().toString());
+            assertThat(page).contains(script.getFileName().toString());
         }
     }
 
