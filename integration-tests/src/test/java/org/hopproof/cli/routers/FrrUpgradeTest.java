@@ -13,7 +13,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Upgrades running FRR routers from the configuration of version 0.3.0, as CHANGELOG.md describes it. */
+/** Upgrades running FRR routers from the configuration of version 0.3.0, as the manual describes it. */
 class FrrUpgradeTest extends BorderNetworkTestBase {
     /** The commands of the upgrade. Routes must work after each, since any time may pass before the next. */
     private static final List<String> UPGRADE_COMMANDS = List.of("vtysh -f upgraded.conf");
