@@ -12,8 +12,12 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.hopproof.core.path.Role;
 import org.hopproof.core.path.Update;
 import org.hopproof.core.policy.Policy;
@@ -166,6 +170,34 @@ class BudgetCommandsTest {
         assertThat(runForReport("budget set --open-peerings true").settings().openPeerings())
                 .isTrue();
         assertThat(runForReport("budget set --from-config").settings()).isEqualTo(BudgetSettings.DEFAULT);
+    }
+
+    @Test
+    void concurrentCommandsKeepEachOthersLimits() throws IOException {
+        ExecutorService executor = Executors.newCachedThreadPool();
+        try {
+            for (int limit = 101; limit <= 110; limit++) {
+                String value = " " + limit;
+                Stream.of("--guess-limit", "--querier-guess-limit", "--disclosure-limit")
+                        .map(option -> CompletableFuture.runAsync(
+                                () -> runCommand(0, "budget set " + option + value), executor))
+                        .toList()
+                        .forEach(CompletableFuture::join);
+
+                assertThat(runForReport("budget show").settings()).isEqualTo(new BudgetSettings(limit, limit, limit));
+            }
+        } finally {
+            executor.shutdownNow();
+        }
+    }
+
+    @Test
+    void limitThatContradictsAnEarlierOneIsRefused() throws IOException {
+        runCommand(0, "budget set --disclosure-limit 5");
+
+        assertThat(runCommand(2, "budget set --open-peerings true --guess-limit 8"))
+                .contains("open_peerings cannot be combined with disclosure_limit 5");
+        assertThat(runForReport("budget show").settings()).isEqualTo(new BudgetSettings(32, 16, 5));
     }
 
     @Test

@@ -54,6 +54,7 @@ public final class FederationCommand {
         }
     }
 
+    /** A network's hosts are equal. The JSON keeps {@code committer} for the scripts of 0.4.0. */
     private record Host(
             int slot, boolean committer, @Nullable Address address, Fingerprint fingerprint, int[] relays) {
         static List<Host> listAll(Directory directory, int networkIndex) {
@@ -74,8 +75,7 @@ public final class FederationCommand {
         }
 
         String describe() {
-            return "%-12s %s, relays %s"
-                    .formatted(committer ? "committer" : "standby", fingerprint, Arrays.toString(relays));
+            return "host         %s, relays %s".formatted(fingerprint, Arrays.toString(relays));
         }
     }
 

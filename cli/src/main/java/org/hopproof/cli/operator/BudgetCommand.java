@@ -10,7 +10,6 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import org.hopproof.core.BadInputException;
 import org.hopproof.core.path.Asn;
-import org.hopproof.http.api.ApiClient;
 import org.hopproof.prover.budget.BudgetReport;
 import org.hopproof.prover.budget.BudgetSettings;
 import org.jspecify.annotations.Nullable;
@@ -83,9 +82,7 @@ public final class BudgetCommand {
         if (settings.hasRemovedSetting()) {
             spec.commandLine().getErr().println("warning: " + BudgetSettings.REMOVED_SETTING_WARNING);
         }
-        ApiClient client = options.target.createClient();
-        BudgetSettings current = client.get("budget", BudgetReport.class).settings();
-        sendRequest(options, HttpMethod.PUT, force.appendTo("budget/settings"), settings.applyTo(current));
+        sendRequest(options, HttpMethod.PATCH, force.appendTo("budget/settings"), settings.createPatch());
     }
 
     private void sendRequest(RequestOptions options, HttpMethod method, String path, @Nullable Object body)

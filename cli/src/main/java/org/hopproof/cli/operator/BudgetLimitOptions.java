@@ -1,7 +1,9 @@
 package org.hopproof.cli.operator;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.Objects;
 import org.hopproof.core.BadInputException;
+import org.hopproof.net.Json;
 import org.hopproof.prover.budget.BudgetSettings;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
@@ -52,6 +54,25 @@ public final class BudgetLimitOptions {
                 Objects.requireNonNullElse(querierGuessLimit, current.querierGuessLimit()),
                 disclosureLimit == null ? current.disclosureLimit() : parseDisclosureLimit(disclosureLimit),
                 Objects.requireNonNullElse(openPeerings, current.openPeerings()));
+    }
+
+    /** Returns the body of {@code PATCH budget/settings}, which has only the given limits. */
+    ObjectNode createPatch() {
+        BudgetSettings given = applyTo(BudgetSettings.DEFAULT);
+        ObjectNode patch = Json.MAPPER.createObjectNode();
+        if (guessLimit != null) {
+            patch.put("guess_limit", given.guessLimit());
+        }
+        if (querierGuessLimit != null) {
+            patch.put("querier_guess_limit", given.querierGuessLimit());
+        }
+        if (disclosureLimit != null) {
+            patch.put("disclosure_limit", given.disclosureLimit());
+        }
+        if (openPeerings != null) {
+            patch.put("open_peerings", given.openPeerings());
+        }
+        return patch;
     }
 
     private static @Nullable Integer parseDisclosureLimit(String text) {

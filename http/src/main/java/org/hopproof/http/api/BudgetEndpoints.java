@@ -51,6 +51,7 @@ final class BudgetEndpoints {
                         HttpMethod.PUT,
                         "budget/settings",
                         request -> AccessChanges.setLimits(request.readBody(BudgetSettings.class))),
+                createEndpoint(HttpMethod.PATCH, "budget/settings", BudgetEndpoints::patchLimits),
                 createEndpoint(HttpMethod.DELETE, "budget/settings", request -> AccessChanges.setLimits(null)),
                 new Endpoint(HttpMethod.GET, "tokens", Access.OPERATOR, BudgetEndpoints::exportTokens),
                 new Endpoint(HttpMethod.POST, "tokens/rotate", Access.OPERATOR, BudgetEndpoints::rotateTokenKey));
@@ -63,6 +64,17 @@ final class BudgetEndpoints {
             return request.submitChange(change.createChange(request))
                     .thenApply(receipt -> createReport(request).put("replicated", true));
         });
+    }
+
+    /** A field that the body omits keeps its value, and a null one gets its default. */
+    private static Change patchLimits(ApiRequest request) throws IOException {
+        BudgetSettings given = request.readBody(BudgetSettings.class);
+        JsonNode body = request.readBody(JsonNode.class);
+        return AccessChanges.editLimits(current -> new BudgetSettings(
+                (body.has("guess_limit") ? given : current).guessLimit(),
+                (body.has("querier_guess_limit") ? given : current).querierGuessLimit(),
+                (body.has("disclosure_limit") ? given : current).disclosureLimit(),
+                (body.has("open_peerings") ? given : current).openPeerings()));
     }
 
     private static ObjectNode readBudget(ApiRequest request) {

@@ -451,6 +451,16 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/Budget"}
         default: {$ref: "#/components/responses/Error"}
+    patch:
+      operationId: updateBudgetSettings
+      summary: Overrides the given limits and keeps the others; null selects a default (operator)
+      parameters: [$ref: "#/components/parameters/Force"]
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/BudgetSettings"}}}
+      responses:
+        "200": {$ref: "#/components/responses/Budget"}
+        default: {$ref: "#/components/responses/Error"}
     delete:
       operationId: clearBudgetSettings
       summary: Returns to the configured limits (operator)

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import org.hopproof.core.BadInputException;
 import org.hopproof.log.directory.NetworkKeys;
 import org.hopproof.prover.budget.BudgetSettings;
@@ -70,6 +71,12 @@ public final class AccessChanges {
         return Change.of((state, context) -> limits == null
                 ? editBudget(state, BudgetConfig.Builder::clearLimitsOverride)
                 : editBudget(state, budget -> budget.setLimitsOverride(States.toLimits(limits))));
+    }
+
+    /** Overrides the limits with {@code editor}'s result for those in the record, so that a concurrent change of others stays. */
+    public static Change editLimits(UnaryOperator<BudgetSettings> editor) {
+        return Change.of((state, context) ->
+                setLimits(editor.apply(States.getLimits(state))).update().apply(state, context));
     }
 
     /** Refuses every question of {@code querier}, with or without a token, or ends that. */
