@@ -74,12 +74,24 @@ A leak that already stands leaves BIRD about a fifth later than with rejections.
 - With rejections over BGP, `rejected` still means sent. Neither BIRD nor FRR shows what it announces. Adj-RIB-Out would need a copy of every announced table, since a leak is announced before its verdict.
 - Holds and facts are in memory. A restarted node serves an empty filter until its routers have sent their tables again.
 
-## An open failure on FRR 8
+## FRR loses selections during a soft reconfiguration
 
-In one of three full test runs, the differential test's first step ended with one IPv6 prefix wrong on FRR 8, for the 3 minutes until its timeout. The router showed an eBGP path with local preference 150 as
-`best (First path received)`, beside a valid iBGP path with 200. Neither was a leak or had the tag. The iBGP path had arrived as its session came up, 3 s before the other. So FRR's selection skipped that path, and did not run again.
-A guess is that its next hop became valid during the re-evaluation that a filter's reload starts; nothing confirms that, and the reference router had no such fault. It was not reproduced or fixed.
-The scenario on FRR 8 is now an expected failure, so **no regression of filters on FRR 8 fails the differential test.** It stays binding on FRR 10 and both BIRDs.
+In one of three full test runs, FRR 8 kept an eBGP path with local preference 150 beside a valid iBGP path with 200. The first guess was a next hop that became valid late. FRR's source showed the cause,
+which is the same in 8.4.4 and 10.3:
+
+1. A changed list starts a soft reconfiguration, which flags every prefix that has a stored route, and then walks them 25,000 at a time.
+2. `bgp_process` returns at once for a flagged prefix. So an update or a withdrawal from any session, between two steps of the walk, is stored without a selection.
+3. The walk clears the flag and imports the stored route again. If its attributes are unchanged, it is a duplicate, and nothing is selected.
+
+With 100 prefixes the window is one turn of the event loop, hence the rarity. With a full table it is seconds, on every change of the filter. `FrrFilterReloadTest` has 55,000 routes, and failed at its first run
+on both versions: **a withdrawn route stayed in the kernel.**
+
+| Option | Assessment |
+|---|---|
+| **No `soft-reconfiguration inbound`, so FRR sends a route refresh** | Chosen. No prefix is ever flagged. Neighbors resend their routes for each change in their direction, which RFC 9324 discourages for RPKI, and a leaker must answer the refresh |
+| Force a selection afterwards, with a `bgp bestpath` command | Not tried. FRR does not tell when the walk has ended, and routes stay wrong until then |
+| Change an attribute of every route with each filter | Not tried. It reinstalls the table, and misses prefixes without a route from a reloaded session |
+| `delay-timer 0`, and `clear bgp ADDRESS in` for only the sessions with an affected route | Not built. It would spare the other neighbors and the 1 s delay, but turns off FRR's re-evaluation after the operator's own changes |
 
 ## Next
 

@@ -148,9 +148,6 @@ class DifferentialTest {
                 false,
                 List.of("", "", "restart", "")),
 
-        /** The same on FRR 8, which has a known issue. */
-        IMPORT_FILTERS_ON_FRR_8(Topology.FULL_MESH, IMPORT_FILTERS.labOptions, false, false, IMPORT_FILTERS.faults),
-
         /** Unlike {@link #GRACEFUL_RESTART}, it kills FRR's bgpd without suspending it first. */
         RESTART_WITHOUT_PAUSE(Topology.FULL_MESH, "--hosts 1", false, true, List.of("", KILL_ROUTER));
 
@@ -188,8 +185,6 @@ class DifferentialTest {
         boolean appliesTo(RouterKind kind) {
             return switch (this) {
                 case UNRESOLVABLE_NEXT_HOP -> kind.isBird();
-                case IMPORT_FILTERS -> kind != RouterKind.FRR;
-                case IMPORT_FILTERS_ON_FRR_8 -> kind == RouterKind.FRR;
                 case AS_SET_AGGREGATE,
                         AGGREGATE_WITH_OWN_MAP,
                         QUEUED_WITHDRAWALS,
@@ -231,9 +226,7 @@ class DifferentialTest {
     }
 
     @ParameterizedTest
-    @EnumSource(
-            mode = EnumSource.Mode.EXCLUDE,
-            names = {"RESTART_WITHOUT_PAUSE", "IMPORT_FILTERS_ON_FRR_8"})
+    @EnumSource(mode = EnumSource.Mode.EXCLUDE, names = "RESTART_WITHOUT_PAUSE")
     void routesAsIfTheLeaksWereNeverAnnounced(Scenario selectedScenario, @TempDir Path directory) throws Exception {
         runScenario(selectedScenario, directory);
     }
@@ -242,12 +235,6 @@ class DifferentialTest {
     @KnownIssue
     void aLeakFromBgpdsLastSecondLeavesTheKernelAfterAGracefulRestart(@TempDir Path directory) throws Exception {
         runScenario(Scenario.RESTART_WITHOUT_PAUSE, directory);
-    }
-
-    @Test
-    @KnownIssue
-    void frr8WithImportFiltersSelectsTheBestValidRoute(@TempDir Path directory) throws Exception {
-        runScenario(Scenario.IMPORT_FILTERS_ON_FRR_8, directory);
     }
 
     private void runScenario(Scenario selectedScenario, Path directory) throws Exception {

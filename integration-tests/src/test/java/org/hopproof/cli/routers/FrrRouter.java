@@ -162,19 +162,14 @@ final class FrrRouter extends BorderRouter {
         config.append("router bgp 64510\n");
         options.forEach(option -> config.append(" neighbor " + peerName + " " + option + "\n"));
         for (int version : neighbor == Neighbor.ROUTE_SERVER ? List.<Integer>of() : List.of(4, 6)) {
-            config.append("""
+            config.append(
+                    """
                      address-family ipv%1$d unicast
                       neighbor %2$s activate
-                      %5$sneighbor %2$s soft-reconfiguration inbound
                       neighbor %2$s route-map FROM-%3$d in
                       neighbor %2$s route-map TO-%4$s out
                      exit-address-family
-                    """.formatted(
-                            version,
-                            peerName,
-                            neighbor.asn,
-                            neighbor.isCustomer() ? "CUSTOMER" : "OTHERS",
-                            spec.isFiltering() ? "" : "! "));
+                    """.formatted(version, peerName, neighbor.asn, neighbor.isCustomer() ? "CUSTOMER" : "OTHERS"));
         }
         config.append("exit\n");
         if (neighbor.isLinkLocal() && spec.takesRejections()) {

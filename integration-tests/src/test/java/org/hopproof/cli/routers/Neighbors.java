@@ -128,6 +128,11 @@ final class Neighbors implements AutoCloseable {
         namespace.runScript(CLIENT + command + " " + neighbor.getLinkName(routerIndex));
     }
 
+    /** {@code command} is {@code disable}, which withdraws the session's IPv4 routes, or {@code enable}. */
+    void controlRoutes(String command, int routerIndex, Neighbor neighbor) throws IOException {
+        namespace.runScript(CLIENT + command + " " + neighbor.getLinkName(routerIndex) + "_static4");
+    }
+
     /**
      * Replaces the session between {@code neighbor} and router 0 by one of GoBGP, which announces an IPv4 prefix with an
      * AS_SET in its path; BIRD cannot. Closing the result restores the session.
