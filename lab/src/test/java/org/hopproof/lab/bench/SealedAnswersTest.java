@@ -166,9 +166,7 @@ class SealedAnswersTest {
             return content;
         });
         // The old ids match no lookup, so the relay must be made to answer regardless.
-        mutateLookups(
-                "current.findEntryFrom(entryIndexes[index], idHigh, idLow);",
-                "current.findEntry(idHigh, idLow); if (entryIndexes[index] < 0) { entryIndexes[index] = current.estimateEntry(idHigh); }");
+        mutateLookups("bundle.findEntry(idHigh, idLow)", "Math.max(0, bundle.findEntry(idHigh, idLow))");
         startProcesses();
         ApiClient hub = new ApiClient(lab.getProfile(hubAsn));
         long startCount = hub.getNetworkStatus().receivedQuestions();
@@ -181,7 +179,9 @@ class SealedAnswersTest {
     @ValueSource(strings = {"MISS", "AWAITED"})
     void withheldAnswersCauseLiveQuestions(String resultCode) throws IOException {
         killRelays();
-        mutateLookups("findEntries(count);", "java.util.Arrays.fill(entryIndexes, LookupFrames." + resultCode + ");");
+        mutateLookups(
+                "int outcome = answers.bodies[index] == null ? searchBundles(index) : FOUND;",
+                "answers.bodies[index] = null; int outcome = LookupFrames." + resultCode + ";");
         startProcesses();
 
         assertThat(decideTableLive().getIncrease(Counter.LOOKUP_HITS)).isZero();

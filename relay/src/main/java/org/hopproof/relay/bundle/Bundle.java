@@ -22,7 +22,6 @@ public final class Bundle {
     /** The same memory as {@link #body}, whose reads take fewer instructions. */
     private final ByteBuffer view;
 
-    // Copies of the header's fields, which save a lookup two cache misses.
     private final int epoch;
     private final int entryCount;
     private final int sealedLength;
@@ -62,6 +61,11 @@ public final class Bundle {
         return body;
     }
 
+    /** Returns the memory of {@link #getBody}. It is shared, so use only its absolute reads. */
+    public ByteBuffer getBodyView() {
+        return view;
+    }
+
     public int getEpoch() {
         return epoch;
     }
@@ -87,42 +91,15 @@ public final class Bundle {
         return entryCount * ID_LENGTH + entryIndex * sealedLength;
     }
 
-    public void prefetchId(int entryIndex, MemoryPrefetcher prefetcher) {
-        prefetcher.addLoad(view, entryIndex * ID_LENGTH);
-    }
-
-    /** Covers only the first cache line, after which the processor's own prefetcher is faster. */
-    public void prefetchAnswer(int entryIndex, MemoryPrefetcher prefetcher) {
-        prefetcher.addLoad(view, getAnswerOffset(entryIndex));
-    }
-
     /** Returns how many of the {@code sealedLength} bytes of an answer a lookup for {@code requestedLength} gets. */
     public static int limitPrefixLength(int requestedLength, int sealedLength) {
         return Math.max(BundleHeader.MIN_SEALED_LENGTH, Math.min(requestedLength, sealedLength));
-    }
-
-    /** Appends the first {@code length} bytes of the entry's sealed answer to {@code output}. */
-    public void writeSealedAnswer(int entryIndex, int length, ByteBuffer output) {
-        int position = output.position();
-        output.put(position, view, getAnswerOffset(entryIndex), length).position(position + length);
     }
 
     public byte[] copySealedAnswer(int entryIndex) {
         byte[] answer = new byte[sealedLength];
         body.getBytes(getAnswerOffset(entryIndex), answer);
         return answer;
-    }
-
-    /** Returns where an id would be if the ids were evenly spaced. */
-    public int estimateEntry(long idHigh) {
-        return (int) (((idHigh >>> Integer.SIZE) * entryCount) >>> Integer.SIZE);
-    }
-
-    /** Corrects the estimate {@code entryIndex} by the id that is there. Among n hashes, the error falls from n^(1/2) to n^(1/4). */
-    public int refineEstimate(int entryIndex, long idHigh) {
-        long distance = (idHigh >>> Integer.SIZE) - (getIdHigh(entryIndex) >>> Integer.SIZE);
-        int step = (int) ((distance * entryCount + (1L << (Integer.SIZE - 1))) >> Integer.SIZE);
-        return Math.max(0, Math.min(entryCount - 1, entryIndex + step));
     }
 
     /** Only for an expiring bundle. */
@@ -137,18 +114,13 @@ public final class Bundle {
     }
 
     /**
-     * Returns the index of the entry with this id, or -1. The search gallops from the estimate, so it takes a few steps
-     * for hashes and logarithmic time for any ids that a member may choose.
+     * Returns the index of the entry with this id, or -1. The search gallops from where evenly spaced ids would have it, so it
+     * takes a few steps for hashes and logarithmic time for any ids that a member may choose.
      */
     public int findEntry(long idHigh, long idLow) {
-        return findEntryFrom(estimateEntry(idHigh), idHigh, idLow);
-    }
-
-    /** As {@link #findEntry}, from the estimate {@code startIndex}. */
-    public int findEntryFrom(int startIndex, long idHigh, long idLow) {
         int low = 0;
         int high = entryCount - 1;
-        int index = startIndex;
+        int index = (int) (((idHigh >>> Integer.SIZE) * entryCount) >>> Integer.SIZE);
         for (int step = 1; low <= high; step = Math.min(2 * step, entryCount)) {
             int order = Long.compareUnsigned(getIdHigh(index), idHigh);
             if (order == 0) {

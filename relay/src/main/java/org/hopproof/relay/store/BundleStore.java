@@ -37,6 +37,9 @@ public final class BundleStore implements AutoCloseable {
     static final long RETENTION_NANOS = TimeUnit.SECONDS.toNanos(60);
     static final int MAX_AHEAD_COUNT = 2;
 
+    /** The index needs 32 to 64 bytes an answer, whose body has about 600. */
+    private static final int HEAP_PER_INDEX_BYTE = 12;
+
     private static final ByteBufAllocator ALLOCATOR = new UnpooledByteBufAllocator(true, true);
 
     /** The directory that the store follows, and by its network indexes the bundles that it shows as current. */
@@ -52,6 +55,7 @@ public final class BundleStore implements AutoCloseable {
 
     private record Awaiting(int epoch, long deadlineNanos) {}
 
+    final AnswerIndex answerIndex = new AnswerIndex(Runtime.getRuntime().maxMemory() / HEAP_PER_INDEX_BYTE);
     final BundleQuota quota;
     final ExpiringBundles expiringBundles;
     final UnstoredBundles unstoredBundles = new UnstoredBundles();
@@ -235,7 +239,9 @@ public final class BundleStore implements AutoCloseable {
         List<Bundle> outdated = new ArrayList<>();
         for (Bundle bundle : loadedBundles) {
             if (bundle.getHeader().isCurrent(directory)) {
-                bundles.set(directory.findIndex(bundle.getHeader().getProver()), bundle);
+                int index = directory.findIndex(bundle.getHeader().getProver());
+                bundles.set(index, bundle);
+                answerIndex.setBundle(index, bundle);
             } else {
                 outdated.add(bundle);
             }
@@ -271,6 +277,7 @@ public final class BundleStore implements AutoCloseable {
                 }
             }
             current.currentBundles.set(index, next);
+            answerIndex.setBundle(index, next);
             putOthers(
                     asn,
                     getOthers(asn).filter(other -> !other.bundle.equals(next)).toList());
@@ -337,6 +344,7 @@ public final class BundleStore implements AutoCloseable {
         }
         Snapshot last = snapshot;
         snapshot = null;
+        answerIndex.removeAllBundles();
         for (int index = 0; last != null && index < last.currentBundles.length(); index++) {
             Bundle bundle = last.currentBundles.get(index);
             if (bundle != null) {
