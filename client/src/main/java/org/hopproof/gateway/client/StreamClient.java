@@ -174,10 +174,8 @@ public final class StreamClient {
             return;
         }
         if (session.rate.isLimited()) {
-            ByteBuf encoded = Unpooled.buffer(UpdateCodec.computeLength(update));
-            UpdateCodec.writeUpdate(encoded, update, withEvidence);
-            sendEncoded(session, type, tag, routeId, encoded.array(), 0, encoded.writerIndex());
-            encoded.release();
+            byte[] bytes = UpdateCodec.encodeUpdate(update, withEvidence);
+            sendEncoded(session, type, tag, routeId, bytes, 0, bytes.length);
             return;
         }
         ByteBuf buffer = beginRequest(session, type, tag, routeId, UpdateCodec.computeLength(update));

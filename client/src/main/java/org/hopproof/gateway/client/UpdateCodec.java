@@ -4,6 +4,7 @@ import static org.hopproof.core.crypto.Sha256.INT;
 import static org.hopproof.core.crypto.Sha256.LONG;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import org.hopproof.core.path.Role;
 import org.hopproof.core.path.Update;
 import org.jspecify.annotations.Nullable;
@@ -58,6 +59,13 @@ public final class UpdateCodec {
         byte[] bytes = StagingArray.getArray(4 * update.pathLength + 12 * update.communityCount);
         int offset = StagingArray.putInts(bytes, 0, update.path, update.pathLength);
         output.writeBytes(bytes, 0, StagingArray.putInts(bytes, offset, update.communities, 3 * update.communityCount));
+    }
+
+    /** Like {@link #writeUpdate}, into a new array. */
+    static byte[] encodeUpdate(Update update, boolean withEvidence) {
+        byte[] bytes = new byte[computeLength(update)];
+        writeUpdate(Unpooled.wrappedBuffer(bytes).clear(), update, withEvidence);
+        return bytes;
     }
 
     /** Returns whether the well-formed update at {@code index} asks for proofs. */

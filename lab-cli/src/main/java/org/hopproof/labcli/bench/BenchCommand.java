@@ -149,7 +149,7 @@ public final class BenchCommand {
     @Command(
             name = "failover",
             description = "A mass reset, with standbys, in which one process fails. Variants: kill-host, pause-host,"
-                    + " isolate-host, kill-relay, pause-relay, isolate-relay.")
+                    + " isolate-host, throttle-host, kill-relay, pause-relay, isolate-relay.")
     int runFailover(@Mixin RunOptions options) throws IOException {
         return runScenario(Scenario.FAILOVER, options);
     }

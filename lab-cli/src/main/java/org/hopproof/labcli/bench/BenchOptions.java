@@ -72,6 +72,13 @@ public final class BenchOptions {
     @Option(names = "--isolate", split = ",", paramLabel = "NAME", description = "Processes to cut off at that time.")
     private List<String> isolatedNames = new ArrayList<>();
 
+    @Option(
+            names = "--throttle",
+            split = ",",
+            paramLabel = "NAME",
+            description = "Processes to leave a third of their CPU time from then on.")
+    private List<String> throttledNames = new ArrayList<>();
+
     /** Overwrites the defaults in {@code parameters} with the options that were given. */
     public void applyTo(BenchParameters parameters) {
         parameters.rates = rates == null ? List.of() : rates;
@@ -88,5 +95,6 @@ public final class BenchOptions {
         parameters.addFaults(PlannedFault.Type.KILL, killedNames);
         parameters.addFaults(PlannedFault.Type.PAUSE, pausedNames);
         parameters.addFaults(PlannedFault.Type.ISOLATE, isolatedNames);
+        parameters.addFaults(PlannedFault.Type.THROTTLE, throttledNames);
     }
 }

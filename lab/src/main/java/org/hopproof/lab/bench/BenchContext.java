@@ -32,6 +32,7 @@ final class BenchContext {
     private final Consumer<BenchReport> reportListener;
     private final List<PhaseReport> reports = new ArrayList<>();
     private final List<BenchRun.Case> plannedCases = new ArrayList<>();
+    private final List<Runnable> preparations = new ArrayList<>();
     private int remainingCaseCount;
     private int churnCount;
     private boolean isDriverWarm;
@@ -90,7 +91,15 @@ final class BenchContext {
         }
     }
 
+    /** A worker runs {@code preparation} before the start barrier, because the time between two phases is fixed. */
+    void addPreparation(Runnable preparation) {
+        if (isDistributed()) {
+            preparations.add(preparation);
+        }
+    }
+
     void runPlannedCases() throws IOException {
+        preparations.forEach(Runnable::run);
         for (BenchRun.Case plannedCase : plannedCases) {
             plannedCase.run();
         }

@@ -106,7 +106,7 @@ final class FaultPlan {
             }
             if (!displaced.isEmpty()) {
                 UpdatePlan moved = plan.filterUpdates(isDisplaced.and(isCrossing.negate()));
-                parts.add(part.derive(part.name() + " of " + DISPLACED_TRAFFIC, moved, 0));
+                parts.add(part.derive(part.name() + " of " + DISPLACED_TRAFFIC, moved, part.passingShare()));
             }
         }
         return parts;

@@ -10,6 +10,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.IntBinaryOperator;
 import java.util.function.Supplier;
@@ -18,6 +19,11 @@ import org.hopproof.core.verdict.Verdict;
 import org.hopproof.lab.cluster.Counter;
 import org.hopproof.lab.cluster.Lab;
 import org.hopproof.lab.workload.ChangeInspector;
+import org.hopproof.lab.workload.LinkTokenSource;
+import org.hopproof.lab.workload.UpdateEncoder;
+import org.hopproof.gateway.client.FailoverClient;
+import org.hopproof.lab.cluster.CpuThrottle;
+import org.hopproof.lab.workload.LoadDriver;
 import org.hopproof.lab.workload.LoadReport;
 import org.hopproof.lab.workload.LoadRun;
 import org.hopproof.lab.workload.ResultInspector;
@@ -69,6 +75,7 @@ final class Phase {
     private final OptionalLong startOffsetMillis;
     private final List<LoadRun> loadRuns = new ArrayList<>();
     private final List<RouteTracker> trackers = new ArrayList<>();
+    private final List<UpdateEncoder> encoders = new ArrayList<>();
     private final IntBinaryOperator roundTripMillis;
     private List<Traffic> traffic;
     private @Nullable ResourceMeter meter;
@@ -86,6 +93,17 @@ final class Phase {
                 Locale.ROOT, "%s: from second %.1f to %.1f", name, millis / 1e3, millis / 1e3 + getSeconds())));
         if (run.faults.hasDisplacedRouters()) {
             limits.put(OUTAGE_FIGURE, MAX_OUTAGE_MILLIS);
+        }
+        run.context.addPreparation(() -> createTrackersAndEncoders(UpdateEncoder::encodeAll));
+    }
+
+    /** Does the part of the preparation that needs no session. */
+    private void createTrackersAndEncoders(BiFunction<Traffic, LinkTokenSource, UpdateEncoder> encoderFactory) {
+        for (Traffic part : traffic) {
+            encoders.add(encoderFactory.apply(part, run.linkTokens));
+            if (inspectorFactory == null) {
+                trackers.add(new RouteTracker(part, checker, roundTripMillis));
+            }
         }
     }
 
@@ -114,15 +132,14 @@ final class Phase {
         List<PlannedFault> localFaults = run.faults.resolveLocally();
         long startNanos = prepareStart(session);
         trackers.forEach(tracker -> tracker.setStartNanos(startNanos));
+        LoadDriver driver = session.getDriver();
+        long earlierRepetitionCount = driver.sumCounter(FailoverClient::getRepetitionCount);
+        long earlierSwitchCount = driver.sumCounter(FailoverClient::getSwitchCount);
         loadRuns.forEach(loadRun -> loadRun.start(startNanos));
-        injectFaults(localFaults, startNanos);
-        action.perform(startNanos);
-        List<LoadReport> loadReports =
-                loadRuns.stream().map(LoadRun::awaitReport).toList();
-        if (run.context.isDistributed()) {
-            // This machine serves the others' questions until their last deadline.
-            BenchRun.sleepUntil(startNanos + (long) (1e9 * getSeconds()) + LoadReport.DEADLINE_NANOS);
-        }
+        List<LoadReport> loadReports = awaitTraffic(localFaults, startNanos);
+        sums.put("repeated_updates", driver.sumCounter(FailoverClient::getRepetitionCount) - earlierRepetitionCount);
+        sums.put("host_switches", driver.sumCounter(FailoverClient::getSwitchCount) - earlierSwitchCount);
+        List.of("repeated_updates", "host_switches").forEach(figure -> sums.remove(figure, 0L));
         ResourceUsage usage = requireNonNull(meter)
                 .stop(loadReports.stream()
                         .mapToLong(LoadReport::getElapsedNanos)
@@ -137,17 +154,39 @@ final class Phase {
         undoFaults(localFaults);
     }
 
-    private void prepareTraffic(LoadSession session) {
-        for (Traffic part : traffic) {
-            if (inspectorFactory != null) {
-                loadRuns.add(session.prepareRun(part, inspectorFactory.apply(part)));
-            } else {
-                RouteTracker tracker = new RouteTracker(part, checker, roundTripMillis);
-                trackers.add(tracker);
-                loadRuns.add(session.prepareRun(part, tracker::createInspector));
+    private List<LoadReport> awaitTraffic(List<PlannedFault> localFaults, long startNanos) throws IOException {
+        List<CpuThrottle> throttles = new ArrayList<>();
+        try {
+            injectFaults(localFaults, startNanos, throttles);
+            action.perform(startNanos);
+            List<LoadReport> loadReports =
+                    loadRuns.stream().map(LoadRun::awaitReport).toList();
+            if (run.context.isDistributed()) {
+                // This machine serves the others' questions until their last deadline.
+                BenchRun.sleepUntil(startNanos + (long) (1e9 * getSeconds()) + LoadReport.DEADLINE_NANOS);
+            }
+            return loadReports;
+        } finally {
+            for (CpuThrottle throttle : throttles) {
+                throttle.close();
             }
         }
-        if (inspectorFactory == null) {
+    }
+
+    private void prepareTraffic(LoadSession session) {
+        if (encoders.isEmpty()) {
+            createTrackersAndEncoders(UpdateEncoder::create);
+        }
+        for (int index = 0; index < traffic.size(); index++) {
+            Traffic part = traffic.get(index);
+            Supplier<ResultInspector> inspectors =
+                    inspectorFactory == null ? trackers.get(index)::createInspector : inspectorFactory.apply(part);
+            loadRuns.add(session.getDriver().prepareEncodedRun(part, encoders.get(index), inspectors));
+        }
+        encoders.clear();
+        if (inspectorFactory != null) {
+            trackers.clear();
+        } else {
             session.getDriver().setChangeInspectors(() -> {
                 ChangeInspector[] inspectors = trackers.stream()
                         .map(RouteTracker::createChangeInspector)
@@ -207,12 +246,12 @@ final class Phase {
         return agreedNanos.orElse(System.nanoTime() + LEAD_NANOS);
     }
 
-    private void injectFaults(List<PlannedFault> localFaults, long startNanos) throws IOException {
+    private void injectFaults(List<PlannedFault> localFaults, long startNanos, List<CpuThrottle> throttles) throws IOException {
         if (!localFaults.isEmpty()) {
             BenchRun.sleepUntil(startNanos + (long) (1e9 * FAULT_TIME_SHARE * getSeconds()));
             sampleProcesses();
             Lab lab = run.context.target.localLab();
-            PlannedFault.injectAll(localFaults, lab);
+            PlannedFault.injectAll(localFaults, lab, throttles);
             sums.put(
                     "injected_faults",
                     localFaults.stream().filter(fault -> fault.isLocal(lab)).count());

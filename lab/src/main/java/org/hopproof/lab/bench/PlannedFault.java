@@ -3,6 +3,7 @@ package org.hopproof.lab.bench;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
+import org.hopproof.lab.cluster.CpuThrottle;
 import org.hopproof.lab.cluster.Lab;
 
 /** A process that fails after a fifth of a phase. The load generator on its machine causes the fault and undoes it. */
@@ -14,6 +15,8 @@ public record PlannedFault(Type type, String processName) {
         KILL,
         PAUSE,
         ISOLATE,
+        /** The process keeps a third of its CPU time. */
+        THROTTLE,
         /** The user causes the fault, for example by cutting the machine's power. */
         EXTERNAL
     }
@@ -34,7 +37,11 @@ public record PlannedFault(Type type, String processName) {
         return lab.hasProcess(processName);
     }
 
-    static void injectAll(List<PlannedFault> faults, Lab lab) throws IOException {
+    /** The caller must close what this adds to {@code throttles}. */
+    static void injectAll(List<PlannedFault> faults, Lab lab, List<CpuThrottle> throttles) throws IOException {
+        for (String name : selectNames(faults, Type.THROTTLE)) {
+            throttles.add(new CpuThrottle(lab, name));
+        }
         for (String name : selectNames(faults, Type.KILL)) {
             lab.kill(name);
         }

@@ -9,6 +9,6 @@ public interface ChangeInspector {
 
     void onVerdictChange(int verifierAsn, long routeId, Result result);
 
-    /** Reports that the verifier's connection ended. Its routes are not watched until they are announced again. */
+    /** Reports that the connection of a verifier without a standby ended. Its routes are not watched until they are announced again. */
     default void onRoutesLost(int verifierAsn) {}
 }

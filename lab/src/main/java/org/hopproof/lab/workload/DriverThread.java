@@ -1,49 +1,53 @@
 package org.hopproof.lab.workload;
 
+import static java.util.Objects.requireNonNull;
+
 import io.netty.channel.EventLoop;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
+import java.util.TreeSet;
+import org.hopproof.core.path.Update;
 import org.hopproof.core.verdict.Result;
 import org.hopproof.gateway.client.ClientProfile;
-import org.hopproof.gateway.client.StreamClient;
-import org.hopproof.gateway.client.StreamListener;
-import org.hopproof.net.Address;
+import org.hopproof.gateway.client.FailoverClient;
+import org.hopproof.gateway.client.FailoverListener;
+import org.hopproof.gateway.client.FailoverSession;
 import org.hopproof.net.Transport;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** One event loop of a {@link LoadDriver}, with its own connection to each host. Its routers are fixed once connected; all else runs on that loop. */
+/** One event loop of a {@link LoadDriver}, with its own {@link FailoverClient}. Its routers are fixed once connected; all else runs on that loop. */
 final class DriverThread {
     private static final Logger LOG = LoggerFactory.getLogger(DriverThread.class);
-    private static final int CHECK_INTERVAL_MILLIS = 100;
 
     final EventLoop eventLoop;
     final long sendIntervalNanos;
+    final FailoverClient client;
     ChangeInspector changeInspector = ChangeInspector.NONE;
-    private final Transport transport;
-    private final Duration timeout;
-    private final Map<Address, HostConnection> connections = new HashMap<>();
-    private final List<SimulatedRouter> routers = new ArrayList<>();
+    private final List<Router> routers = new ArrayList<>();
+    private final Set<String> loggedFailures = new TreeSet<>();
 
     /** A request's tag is its sender's key in the upper half and the update's index in the lower. */
     private final Int2ObjectOpenHashMap<Sender> senders = new Int2ObjectOpenHashMap<>();
+
+    /** By sender key, the updates that a {@link Router#table} may refer to. */
+    private final Int2ObjectOpenHashMap<EncodedUpdates> tableUpdates = new Int2ObjectOpenHashMap<>();
 
     private int nextSenderKey;
     private boolean isClosed;
 
     DriverThread(Transport transport, EventLoop eventLoop, Duration timeout, Duration sendInterval) {
-        this.transport = transport;
         this.eventLoop = eventLoop;
-        this.timeout = timeout;
         sendIntervalNanos = sendInterval.toNanos();
+        client = CompletableFuture.supplyAsync(() -> new FailoverClient(transport, eventLoop, timeout), eventLoop)
+                .join();
     }
 
     /**
@@ -51,35 +55,17 @@ final class DriverThread {
      * sessions or has been found unreachable.
      */
     CompletableFuture<Void> connectHosts(List<List<ClientProfile>> profilesBySlot) {
-        for (List<ClientProfile> profiles : profilesBySlot) {
-            SimulatedRouter router = new SimulatedRouter(profiles.get(0).asn());
-            Listener listener = new Listener(router.asn, routers.size());
-            routers.add(router);
-            profiles.forEach(profile -> router.addHost(profile, getConnection(profile), listener));
-        }
-        eventLoop.scheduleWithFixedDelay(
-                this::checkConnections, CHECK_INTERVAL_MILLIS, CHECK_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
-        return CompletableFuture.allOf(connections.values().stream()
-                .map(connection -> connection.openSessions().exceptionally(DriverThread::logFailure))
+        profilesBySlot.forEach(profiles -> routers.add(new Router(profiles, routers.size())));
+        return CompletableFuture.allOf(routers.stream()
+                .flatMap(router -> router.session.whenOpen().stream())
+                .map(opened -> opened.exceptionally(this::logFailure))
                 .toArray(CompletableFuture<?>[]::new));
     }
 
-    private HostConnection getConnection(ClientProfile profile) {
-        return connections.computeIfAbsent(
-                profile.streamAddress(),
-                address -> new HostConnection(
-                        () -> new StreamClient(transport, eventLoop, address, profile.hostFingerprint(), timeout)));
-    }
-
-    private void checkConnections() {
-        if (!isClosed) {
-            connections.values().forEach(HostConnection::checkConnection);
+    private @Nullable Void logFailure(Throwable failure) {
+        if (loggedFailures.add(String.valueOf(failure.getMessage()))) {
+            LOG.warn("a host has no session: {}", failure.getMessage());
         }
-    }
-
-    private static @Nullable Void logFailure(Throwable failure) {
-        Throwable cause = failure.getCause() == null ? failure : failure.getCause();
-        LOG.warn("a host has no session: {}", cause.getMessage());
         return null;
     }
 
@@ -87,17 +73,17 @@ final class DriverThread {
         return routers.size();
     }
 
-    SimulatedRouter getRouter(int slot) {
+    Router getRouter(int slot) {
         return routers.get(slot);
     }
 
     boolean isConnected() {
-        return routers.stream().allMatch(router -> router.selectSession().isOpen());
+        return routers.stream().allMatch(router -> router.session.isOpen());
     }
 
     int[] findWarmVerifiers() {
         return routers.stream()
-                .filter(SimulatedRouter::isWarm)
+                .filter(router -> router.session.isWarm())
                 .mapToInt(router -> router.asn)
                 .toArray();
     }
@@ -113,23 +99,43 @@ final class DriverThread {
 
     void close() {
         isClosed = true;
-        connections.values().forEach(HostConnection::close);
+        client.close();
         IOException failure = new IOException("the load driver was closed during the run");
         senders.values().forEach(sender -> sender.completion.completeExceptionally(failure));
     }
 
-    private final class Listener implements StreamListener {
-        private final int asn;
-        private final int routerSlot;
+    /** One network's router. */
+    final class Router implements FailoverListener {
+        final int asn;
+        final FailoverSession session;
+        private final int slot;
 
-        Listener(int asn, int routerSlot) {
-            this.routerSlot = routerSlot;
-            this.asn = asn;
+        /** By route id, a sender key above a position. Null without a standby, since no route is then moved. */
+        private final @Nullable Long2LongOpenHashMap table;
+
+        private Router(List<ClientProfile> profiles, int slot) {
+            this.slot = slot;
+            asn = profiles.get(0).asn();
+            table = profiles.size() > 1 ? new Long2LongOpenHashMap() : null;
+            session = client.openSession(profiles, this);
+        }
+
+        void recordRoute(long tagBase, EncodedUpdates updates, int position) {
+            if (table != null) {
+                table.put(updates.routeIds[position], tagBase | position);
+                tableUpdates.putIfAbsent((int) (tagBase >>> 32), updates);
+            }
+        }
+
+        @Override
+        public void readRoute(long routeId, Update update) {
+            long entry = requireNonNull(table).get(routeId);
+            tableUpdates.get((int) (entry >>> 32)).readUpdate((int) entry, update);
         }
 
         @Override
         public void onResult(long tag, Result result) {
-            senders.get((int) (tag >>> 32)).onResult(routerSlot, (int) tag, result);
+            senders.get((int) (tag >>> 32)).recordResult(slot, (int) tag, result);
         }
 
         @Override

@@ -15,6 +15,7 @@ import org.hopproof.lab.workload.Workload.Operation;
  */
 final class EncodedUpdates {
     private static final int BLOCK_SIZE = 1 << 14;
+    private static final int USUAL_UPDATE_BYTES = 320;
 
     /** By position: the update's index in the workload. */
     final int[] indices;
@@ -32,7 +33,7 @@ final class EncodedUpdates {
     private final int[] endOffsets;
 
     /** Encodes on all cores. */
-    EncodedUpdates(Workload workload, LinkTokenSource linkTokens, int[] indices, IntUnaryOperator routerSlotsByAsn) {
+    EncodedUpdates(Workload workload, UpdateEncoder encoder, int[] indices, IntUnaryOperator routerSlotsByAsn) {
         this.indices = indices;
         dueNanos = new long[indices.length];
         routeIds = new long[indices.length];
@@ -41,13 +42,13 @@ final class EncodedUpdates {
         endOffsets = new int[indices.length];
         blocks = IntStream.range(0, (indices.length + BLOCK_SIZE - 1) / BLOCK_SIZE)
                 .parallel()
-                .mapToObj(block -> encodeBlock(workload, linkTokens, routerSlotsByAsn, block * BLOCK_SIZE))
+                .mapToObj(block -> encodeBlock(workload, encoder, routerSlotsByAsn, block * BLOCK_SIZE))
                 .toArray(byte[][]::new);
     }
 
     private byte[] encodeBlock(
-            Workload workload, LinkTokenSource linkTokens, IntUnaryOperator routerSlotsByAsn, int firstPosition) {
-        ByteBuf output = Unpooled.buffer();
+            Workload workload, UpdateEncoder encoder, IntUnaryOperator routerSlotsByAsn, int firstPosition) {
+        ByteBuf output = Unpooled.buffer(USUAL_UPDATE_BYTES * Math.min(BLOCK_SIZE, indices.length - firstPosition));
         Update update = new Update();
         for (int position = firstPosition;
                 position < Math.min(indices.length, firstPosition + BLOCK_SIZE);
@@ -59,19 +60,17 @@ final class EncodedUpdates {
             operations[position] = (byte) workload.getOperation(index).ordinal();
             routerSlots[position] = routerSlotsByAsn.applyAsInt(verifier);
             if (workload.getOperation(index) != Operation.WITHDRAW) {
-                update.clear();
-                workload.readUpdate(index, update);
-                linkTokens.attachTokens(verifier, update);
-                // An oversized update is sent with no bytes, which the node refuses as malformed.
-                if (UpdateCodec.checkSize(update) == null) {
-                    UpdateCodec.writeUpdate(output, update, false);
-                }
+                encoder.writeUpdate(index, update, output);
             }
             endOffsets[position] = output.writerIndex();
         }
         byte[] block = ByteBufUtil.getBytes(output);
         output.release();
         return block;
+    }
+
+    void readUpdate(int position, Update update) {
+        UpdateCodec.readUpdate(getBlock(position), getStartOffset(position), getEndOffset(position), update);
     }
 
     byte[] getBlock(int position) {

@@ -12,9 +12,11 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntUnaryOperator;
 import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.hopproof.gateway.client.ClientProfile;
+import org.hopproof.gateway.client.FailoverClient;
 import org.hopproof.net.Transport;
 
 /**
@@ -136,6 +138,14 @@ public final class LoadDriver implements AutoCloseable {
                         .join());
     }
 
+    /** Returns the sum of {@code counter} over the threads' clients. */
+    public long sumCounter(ToLongFunction<FailoverClient> counter) {
+        return threads.stream()
+                .mapToLong(thread -> CompletableFuture.supplyAsync(() -> counter.applyAsLong(thread.client), thread.eventLoop)
+                        .join())
+                .sum();
+    }
+
     /** Installs one inspector on each driver thread. {@code inspectors} is called on the caller's thread. */
     public void setChangeInspectors(Supplier<ChangeInspector> inspectors) {
         for (DriverThread thread : threads) {
@@ -169,6 +179,12 @@ public final class LoadDriver implements AutoCloseable {
      */
     public LoadRun prepareRun(
             Workload workload, LinkTokenSource linkTokens, Supplier<? extends ResultInspector> inspectors) {
+        return prepareEncodedRun(workload, UpdateEncoder.create(workload, linkTokens), inspectors);
+    }
+
+    /** Like {@link #prepareRun}, with the updates of {@code encoder}. */
+    public LoadRun prepareEncodedRun(
+            Workload workload, UpdateEncoder encoder, Supplier<? extends ResultInspector> inspectors) {
         IntArrayList[] shares =
                 threads.stream().map(thread -> new IntArrayList()).toArray(IntArrayList[]::new);
         for (int index = 0, size = workload.getSize(); index < size; index++) {
@@ -181,7 +197,7 @@ public final class LoadDriver implements AutoCloseable {
         IntUnaryOperator routerSlots = asn -> Math.floorDiv(routerNumbersByAsn.get(asn), groupSize);
         List<Sender> senders = new ArrayList<>();
         for (int index = 0; index < shares.length; index++) {
-            EncodedUpdates updates = new EncodedUpdates(workload, linkTokens, shares[index].toIntArray(), routerSlots);
+            EncodedUpdates updates = new EncodedUpdates(workload, encoder, shares[index].toIntArray(), routerSlots);
             senders.add(new Sender(threads.get(index), workload, updates, inspectors.get()));
         }
         return new LoadRun(senders);

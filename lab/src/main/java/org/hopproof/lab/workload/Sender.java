@@ -6,8 +6,6 @@ import java.util.concurrent.TimeUnit;
 import org.hopproof.core.path.Asn;
 import org.hopproof.core.verdict.Reason;
 import org.hopproof.core.verdict.Result;
-import org.hopproof.core.verdict.Verdict;
-import org.hopproof.gateway.client.StreamSession;
 import org.hopproof.lab.workload.LoadReport.RouterTotals;
 import org.hopproof.lab.workload.Workload.Operation;
 
@@ -93,23 +91,25 @@ final class Sender implements Runnable {
     }
 
     private void sendUpdate(int position) {
-
         int routerSlot = updates.routerSlots[position];
-        StreamSession session =
-                routerSlot < 0 ? null : thread.getRouter(routerSlot).selectSession();
+        DriverThread.Router router = routerSlot < 0 ? null : thread.getRouter(routerSlot);
         int operation = updates.operations[position];
         if (operation == Operation.WITHDRAW.ordinal()) {
-            if (session != null) {
-                session.withdraw(updates.routeIds[position]);
+            if (router != null) {
+                router.session.withdraw(updates.routeIds[position]);
             }
             completedCount++;
             completeIfDone();
-        } else if (session == null) {
+        } else if (router == null) {
             String detail = "verifier " + Asn.format(workload.getVerifier(updates.indices[position])) + " has no node";
             recordResult(routerSlot, updates.indices[position], Result.refuse(Reason.UNREACHABLE, detail));
         } else {
-            session.sendEncoded(
-                    operation == Operation.ANNOUNCE.ordinal(),
+            boolean isAnnounce = operation == Operation.ANNOUNCE.ordinal();
+            if (isAnnounce) {
+                router.recordRoute(tagBase, updates, position);
+            }
+            router.session.sendEncoded(
+                    isAnnounce,
                     tagBase | updates.indices[position],
                     updates.routeIds[position],
                     updates.getBlock(position),
@@ -118,21 +118,8 @@ final class Sender implements Runnable {
         }
     }
 
-    /**
-     * An update that was lost with its connection goes to a standby, and keeps its scheduled time. Any other result reads nothing
-     * of {@link #updates}, which has left the processor's cache by then.
-     */
-    void onResult(int routerSlot, int index, Result result) {
-        if (result.verdict == Verdict.REFUSED
-                && result.reason == Reason.UNREACHABLE
-                && thread.getRouter(routerSlot).canResend()) {
-            sendUpdate(Arrays.binarySearch(updates.indices, index));
-        } else {
-            recordResult(routerSlot, index, result);
-        }
-    }
-
-    private void recordResult(int routerSlot, int index, Result result) {
+    /** Reads nothing of {@link #updates}, which has left the processor's cache by then. */
+    void recordResult(int routerSlot, int index, Result result) {
         try {
             long dueNanos = workload.getTimeNanos(index);
             long latencyNanos = System.nanoTime() - startNanos - dueNanos;

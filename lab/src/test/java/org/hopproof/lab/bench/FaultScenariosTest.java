@@ -44,7 +44,7 @@ class FaultScenariosTest {
     @Test
     void routersOfALostHostGetVerdictsFromTheirStandbys() throws IOException {
         BenchParameters failover = createParameters(Scenario.FAILOVER, 3);
-        failover.variants = List.of("kill-host", "pause-host", "isolate-host");
+        failover.variants = List.of("kill-host", "pause-host", "isolate-host", "throttle-host");
         BenchReport report = Bench.runScenarios(
                 BenchTarget.ofLab(lab),
                 List.of(failover, createParameters(Scenario.ROLLING_RESTART, 300)),
@@ -52,7 +52,7 @@ class FaultScenariosTest {
                 partial -> {});
 
         assertThat(report.sumWrongCounts()).isZero();
-        assertThat(report.phases().subList(0, 3)).allSatisfy(phase -> {
+        assertThat(report.phases().subList(0, 4)).allSatisfy(phase -> {
             assertThat(phase.sums()).containsEntry("injected_faults", 1L);
             assertThat(phase.maxima()).containsKey(Phase.OUTAGE_FIGURE);
             TrafficReport displaced = phase.traffic().get(1);

@@ -17,6 +17,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicIntegerArray;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.hopproof.core.path.Role;
 import org.hopproof.core.path.Update;
 import org.hopproof.core.policy.Policy;
@@ -168,44 +169,63 @@ class LoadDriverTest {
     @ParameterizedTest
     @ValueSource(strings = {"closed", "paused", "not serving"})
     void routerGetsEveryResultFromItsStandbyOnceItsHostFails(String failure) throws Exception {
-        ClientProfile standby = federation.getProfiles().get(1);
         Host host = daemon.getHost();
-        AtomicBoolean isServing = new AtomicBoolean(true);
+        AtomicBoolean isPrimaryServing = new AtomicBoolean(true);
+        // Until the failure, or the standby could win the first update on a busy machine.
+        AtomicBoolean isStandbyServing = new AtomicBoolean(false);
         CountDownLatch resumed = new CountDownLatch(1);
-        StreamServer.Authenticator authenticator = new StreamServer.Authenticator() {
-            @Override
-            public Verifier findVerifier(int asn, String credential) {
-                // The primary answers as AS3, which distinguishes its results.
-                return host.findNode(3).getVerifier();
-            }
-
-            @Override
-            public boolean isServing() {
-                return isServing.get();
-            }
-        };
         try (Transport transport = new Transport("primary", 1, Transport.Interceptor.NONE);
-                StreamServer server =
-                        StreamServer.start(transport, new Address("127.0.0.1", 0), host.getIdentity(), authenticator)) {
-            Address address = server.getAddress();
-            List<ClientProfile> profiles =
-                    List.of(new ClientProfile(2, address, address, standby.hostFingerprint(), "any"), standby);
+                StreamServer primary = startServer(transport, 3, isPrimaryServing);
+                StreamServer standby = startServer(host.getTransport(), 2, isStandbyServing)) {
+            List<ClientProfile> profiles = Stream.of(primary.getAddress(), standby.getAddress())
+                    .map(address -> new ClientProfile(
+                            2, address, address, host.getIdentity().getFingerprint(), "any"))
+                    .toList();
             try (LoadDriver driver =
                     LoadDriver.connect(profiles, 1, Duration.ofSeconds(60), LoadDriver.DEFAULT_SEND_INTERVAL)) {
                 assertThat(findAnsweringAsn(driver)).isEqualTo(3);
+                Set<Integer> watchingAsns = ConcurrentHashMap.newKeySet();
+                driver.setChangeInspectors(() -> (asn, routeId, result) -> watchingAsns.add(getAnsweringAsn(result)));
+                runUntilValid(driver, new TestWorkload(1, Operation.ANNOUNCE), 1);
+                isStandbyServing.set(true);
                 switch (failure) {
-                    case "closed" -> server.close();
-                    case "paused" -> transport.getNextEventLoop().submit(() -> resumed.await(90, TimeUnit.SECONDS));
+                    case "closed" -> primary.close();
+                    case "paused" -> {
+                        CountDownLatch paused = new CountDownLatch(1);
+                        transport.getNextEventLoop().submit(() -> {
+                            paused.countDown();
+                            return resumed.await(90, TimeUnit.SECONDS);
+                        });
+                        paused.await();
+                    }
                     default -> {
-                        isServing.set(false);
+                        isPrimaryServing.set(false);
                         Polling.waitUntil("the standby", Duration.ofSeconds(60), () -> findAnsweringAsn(driver) == 2);
                     }
                 }
                 assertThat(findAnsweringAsn(driver)).isEqualTo(2);
+                Polling.waitUntil("the route to move", Duration.ofSeconds(60), () -> watchingAsns.contains(2));
             } finally {
                 resumed.countDown();
             }
         }
+    }
+
+    /** The server answers as {@code verifierAsn}, which distinguishes its results. */
+    private StreamServer startServer(Transport transport, int verifierAsn, AtomicBoolean isServing) throws IOException {
+        Host host = daemon.getHost();
+        return StreamServer.start(
+                transport, new Address("127.0.0.1", 0), host.getIdentity(), new StreamServer.Authenticator() {
+                    @Override
+                    public Verifier findVerifier(int asn, String credential) {
+                        return host.findNode(verifierAsn).getVerifier();
+                    }
+
+                    @Override
+                    public boolean isServing() {
+                        return isServing.get();
+                    }
+                });
     }
 
     /** Sends one update to AS2, and returns the verifier that its result names, or 0 if the client refused it. */
@@ -215,7 +235,11 @@ class LoadDriverTest {
             driver.run(
                     new TestWorkload(1, Operation.VERIFY), () -> (index, result, latency) -> last.set(result.copy()));
         } while (last.get().reason == Reason.OVERLOADED);
-        return last.get().hopCount == 0 ? 0 : last.get().asns[last.get().hopCount];
+        return getAnsweringAsn(last.get());
+    }
+
+    private static int getAnsweringAsn(Result result) {
+        return result.hopCount == 0 ? 0 : result.asns[result.hopCount];
     }
 
     @Test
