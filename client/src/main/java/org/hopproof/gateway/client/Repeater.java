@@ -391,9 +391,9 @@ final class Repeater {
 
     boolean hasWork() {
         return !recentRequests.isEmpty()
-                        || !overdueRequests.isEmpty()
-                        || remainingScanCount > 0
-                        || remainingGraceTicks > 0;
+                || !overdueRequests.isEmpty()
+                || remainingScanCount > 0
+                || remainingGraceTicks > 0;
     }
 
     void advanceTick() {

@@ -131,8 +131,8 @@ class RepeaterTest implements FailoverListener {
         Map<Long, Integer> watchedRoutes = new HashMap<>();
         hosts.stream()
                 .filter(host -> !host.isPaused)
-                .forEach(host -> host.watchedRoutes.forEach(
-                        (routeId, asn) -> assertThat(watchedRoutes.put(routeId, asn)).isNull()));
+                .forEach(host -> host.watchedRoutes.forEach((routeId, asn) ->
+                        assertThat(watchedRoutes.put(routeId, asn)).isNull()));
         assertThat(watchedRoutes.equals(table)).isTrue();
         assertThat(scheduler.pendingMoveCount).isZero();
         assertThat(repeater.hasWork()).isFalse();

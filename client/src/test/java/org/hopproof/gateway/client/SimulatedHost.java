@@ -147,7 +147,8 @@ final class SimulatedHost implements Repeater.Host {
 
     private void refuseRequests(long lastSentMillis, Reason cause) {
         while (!pendingRequests.isEmpty()) {
-            Map.Entry<Integer, Request> oldest = pendingRequests.entrySet().iterator().next();
+            Map.Entry<Integer, Request> oldest =
+                    pendingRequests.entrySet().iterator().next();
             if (oldest.getValue().sentMillis > lastSentMillis) {
                 return;
             }

@@ -16,17 +16,17 @@ import java.util.function.IntBinaryOperator;
 import java.util.function.Supplier;
 import org.HdrHistogram.Histogram;
 import org.hopproof.core.verdict.Verdict;
+import org.hopproof.gateway.client.FailoverClient;
 import org.hopproof.lab.cluster.Counter;
+import org.hopproof.lab.cluster.CpuThrottle;
 import org.hopproof.lab.cluster.Lab;
 import org.hopproof.lab.workload.ChangeInspector;
 import org.hopproof.lab.workload.LinkTokenSource;
-import org.hopproof.lab.workload.UpdateEncoder;
-import org.hopproof.gateway.client.FailoverClient;
-import org.hopproof.lab.cluster.CpuThrottle;
 import org.hopproof.lab.workload.LoadDriver;
 import org.hopproof.lab.workload.LoadReport;
 import org.hopproof.lab.workload.LoadRun;
 import org.hopproof.lab.workload.ResultInspector;
+import org.hopproof.lab.workload.UpdateEncoder;
 import org.hopproof.lab.workload.Workload.Operation;
 import org.jspecify.annotations.Nullable;
 
@@ -246,7 +246,8 @@ final class Phase {
         return agreedNanos.orElse(System.nanoTime() + LEAD_NANOS);
     }
 
-    private void injectFaults(List<PlannedFault> localFaults, long startNanos, List<CpuThrottle> throttles) throws IOException {
+    private void injectFaults(List<PlannedFault> localFaults, long startNanos, List<CpuThrottle> throttles)
+            throws IOException {
         if (!localFaults.isEmpty()) {
             BenchRun.sleepUntil(startNanos + (long) (1e9 * FAULT_TIME_SHARE * getSeconds()));
             sampleProcesses();

@@ -15,7 +15,14 @@ public enum Scenario {
     FAILOVER(
             300_000,
             5,
-            List.of("kill-host", "pause-host", "isolate-host", "throttle-host", "kill-relay", "pause-relay", "isolate-relay")),
+            List.of(
+                    "kill-host",
+                    "pause-host",
+                    "isolate-host",
+                    "throttle-host",
+                    "kill-relay",
+                    "pause-relay",
+                    "isolate-relay")),
     TRANSIT_FAILURE(1_000_000, 5, List.of()),
     ROLLING_RESTART(20_000, 400, List.of()),
     RESTART(300_000, 5, List.of("hour", "day", "every-epoch")),

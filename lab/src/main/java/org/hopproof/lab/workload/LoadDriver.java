@@ -141,7 +141,8 @@ public final class LoadDriver implements AutoCloseable {
     /** Returns the sum of {@code counter} over the threads' clients. */
     public long sumCounter(ToLongFunction<FailoverClient> counter) {
         return threads.stream()
-                .mapToLong(thread -> CompletableFuture.supplyAsync(() -> counter.applyAsLong(thread.client), thread.eventLoop)
+                .mapToLong(thread -> CompletableFuture.supplyAsync(
+                                () -> counter.applyAsLong(thread.client), thread.eventLoop)
                         .join())
                 .sum();
     }
