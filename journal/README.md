@@ -476,6 +476,7 @@ the [manual](../docs/README.md) describes the present.
 - [shared-failure-time](bug-shared-failure-time.md): After one failed question, the healthy neighbor of a stopped node was never asked again, and a provable leak was accepted.
 - [short-partition-stops-enforcement](bug-short-partition-stops-enforcement.md): A partition of a few seconds stopped enforcement, and the API returned a mode that nobody had set.
 - [slow-detour-hides-direct-link](bug-slow-detour-hides-direct-link.md): A slow link between two relays made every live question time out, although a direct link of 50 ms worked.
+- [slow-host-loses-to-stopped-host](bug-slow-host-loses-to-stopped-host.md): A command failed at a stopped host, although the network's other host was only slow.
 - [slow-link-between-relays](bug-slow-link-between-relays.md): A slow link between two relays made live questions time out, for 25 s or without end, although other routes were fast.
 - [slow-link-hides-fast-route](bug-slow-link-hides-fast-route.md): Two slow links made every live question time out, although a route without delay existed.
 - [slow-relay-stays-in-use](bug-slow-relay-stays-in-use.md): One slow relay made every live question time out, without end, although the other relay was healthy.

@@ -3,6 +3,7 @@ package org.hopproof.cli;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.io.IOException;
+import java.net.SocketTimeoutException;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -20,15 +21,18 @@ import org.hopproof.net.Address;
 
 /**
  * Selects the first of a network's hosts that responds and has the log, and probes each address once. Failing that it selects
- * the first that responds, or else the first, whose failure the command then reports. Not thread-safe.
+ * the first that responds, then the first whose probe timed out, since it may only be slow, or else the first, whose failure the
+ * command then reports. Not thread-safe.
  */
 final class HostSelector {
     private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(3);
 
+    /** In order of preference. */
     private enum State {
         CURRENT,
         BEHIND,
-        SILENT
+        SILENT,
+        FAILED
     }
 
     private final Consumer<String> warnings;
@@ -72,14 +76,15 @@ final class HostSelector {
             Function<ClientProfile, Address> addresses,
             Function<ClientProfile, State> probe,
             boolean acceptsBehind) {
-        ClientProfile firstBehind = null;
+        ClientProfile best = profiles.get(0);
+        State bestState = State.FAILED;
         for (int index = 0; profiles.size() > 1 && index < profiles.size(); index++) {
             ClientProfile profile = profiles.get(index);
             State state = statesByAddress.computeIfAbsent(addresses.apply(profile), address -> {
                 State probed = probe.apply(profile);
-                if (probed == State.SILENT || (probed == State.BEHIND && !acceptsBehind)) {
+                if (probed == State.BEHIND ? !acceptsBehind : probed != State.CURRENT) {
                     warnings.accept("warning: the host at " + address
-                            + (probed == State.SILENT ? " is unavailable" : " is behind the log")
+                            + (probed == State.BEHIND ? " is behind the log" : " is unavailable")
                             + "; trying the network's other hosts");
                 }
                 return probed;
@@ -87,11 +92,12 @@ final class HostSelector {
             if (state == State.CURRENT || (state == State.BEHIND && acceptsBehind)) {
                 return profile;
             }
-            if (state == State.BEHIND && firstBehind == null) {
-                firstBehind = profile;
+            if (state.compareTo(bestState) < 0) {
+                best = profile;
+                bestState = state;
             }
         }
-        return firstBehind != null ? firstBehind : profiles.get(0);
+        return best;
     }
 
     /** Requests the cheapest resource that needs the log. {@code /health} also fails for other networks and for relays. */
@@ -101,8 +107,10 @@ final class HostSelector {
             return State.CURRENT;
         } catch (ApiException e) {
             return e.getStatusCode() == HttpResponseStatus.SERVICE_UNAVAILABLE.code() ? State.BEHIND : State.CURRENT;
-        } catch (IOException e) {
+        } catch (SocketTimeoutException e) {
             return State.SILENT;
+        } catch (IOException e) {
+            return State.FAILED;
         }
     }
 
@@ -111,7 +119,7 @@ final class HostSelector {
         try (VerifyClient client = new VerifyClient()) {
             return client.verify(profile, Update.of(Role.OBSERVER, profile.asn()), false)
                     .thenApply(result -> switch (result.reason) {
-                        case UNREACHABLE -> State.SILENT;
+                        case UNREACHABLE -> State.FAILED;
                         case STALE_LOG -> State.BEHIND;
                         default -> State.CURRENT;
                     })

@@ -21,6 +21,7 @@ import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.InterruptedIOException;
+import java.net.SocketTimeoutException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.concurrent.BlockingQueue;
@@ -124,7 +125,7 @@ final class ClientCall extends InputStream {
         try {
             Object next = received.poll(timeout.toNanos(), TimeUnit.NANOSECONDS);
             if (next == null) {
-                throw new IOException(
+                throw new SocketTimeoutException(
                         "no response from the node at " + address + " within " + timeout.toMillis() + " ms");
             }
             if (next instanceof Throwable failure) {
