@@ -1,6 +1,6 @@
 # Reports between members
 
-A model designed and wrote this. Another model reviewed it by reading; its findings are the last section.
+A model designed and wrote this. Another model reviewed it by reading; its findings led to the second version, in the last section.
 
 ## Problem
 
@@ -28,7 +28,7 @@ That breaks G2 and G3, whatever the report's body omits. Verifiers further away 
 In the chosen design the first message crosses a link that both ends know. The accused checks only its own link to the accuser, and sends to the ASNs that the accuser names without looking at its policy, so
 no link is tested. A forwarded report accuses only its sender, so a stranger can frame nobody. A peer or provider can make the accused send a false report about itself.
 
-The accused also merges: a victim gets one message in 10 s from each accused host, however many verifiers see the leak. `ReportExchangeTest` has 9,989 accusers. So no sampling is needed.
+The accused also merges: a victim gets one message in 10 s from each accused host, however many verifiers see the leak. So no sampling is needed.
 
 A customer's accusation is shown but not forwarded. A verifier that omits its own provider sees that provider's whole table as a leak, and every origin would get a false alarm.
 
@@ -49,17 +49,24 @@ P5, G1 and G3 to G5 hold. The claim above that no link is tested was too strong:
 - An accuser that names a colluder as the origin learns how the accused lists the accuser.
 - One member can keep every member's alert firing. `budget block` should also mute a sender.
 
-So `send_reports` is off by default, and a mistyped provider shows only where the accused and its neighbor have turned it on.
+So `send_reports` was off by default at first.
 
-## A design that could be the default
+## The second version, which is the default
 
-The test works because the forward depends on the accuser's link, and the attacker chooses the accuser. Each option below is unbuilt and unreviewed.
+The test works because the forward depends on the accuser's link, and the attacker chooses the accuser.
 
 | Option | Assessment |
 |---|---|
-| Forward only to a listed customer that lists the accused | No fix. A mistyped provider is exactly a customer that does not, and the attacker can still announce a path with a valley behind itself |
+| Forward only to a listed customer that lists the accused | No fix. A mistyped provider is exactly a customer that does not |
 | Charge the budget for each new pair of accuser and recipient | Bounds the right guesses, but wrong ones stay free, since they cause no report. And an honest leak to many neighbors would spend the budget |
-| **The accused verifies its own imports, and reports from that** | A provider can see by itself that a customer omits it, as `status` already does, and that a customer's route has a valley. That report depends on no third party, so it tests nothing. It covers the mistyped provider |
-| For a leak by the accused itself: forward only routes learned from a provider or a peer | The recipient cannot make the accused leak, so it cannot choose the accuser. But the accused must know the neighbor from its own routers, never from the accuser, or the rule becomes a test of the named link |
+| The accused forwards only routes that its own routers have from a provider or a peer | The first plan, and wrong. A multihomed customer withdraws its direct route after the accusation, and the accused then has that prefix from its provider. It also needs a lookup by prefix, which stream sessions lack |
+| The accused checks its policy for the source that the accuser names | A test of that link for every accuser |
+| **The accuser names recipients only if the accused's own answer lists the source as a provider or a peer** | Chosen. A customer cannot cause that answer. A dishonest accuser can still name anybody, but the forward then depends on its own link alone |
+| **A provider checks the customers whose routes it watches, every 10 s, and tells those that omit it** | Chosen, for the mistyped provider. No third party starts or times it |
+| A provider checks every listed customer | Needs no routes. But a customer is often listed days before its session, and would get a false report and a charge |
+| A provider sends each customer "I list you", and the customer compares | No question and no charge, but relays would read the list of customers from the notices |
 
-The last two together, with `budget block` muting a sender, are the next step. Sending an accusation to one's own neighbor is safe already, and could be split from forwarding.
+`budget block` now also mutes a sender. The remaining channel needs a real leak: whoever can steer that route learns which members it reaches. A leak between two peers is forwarded only with its link tokens,
+since without them it looks like an omitted provider.
+
+`LeakReportsTest` has the customer's attack. `ReportExchangeTest` simulates 100,000 accusers of one network for 30 s: the victim hears in the first round, and gets 3 notices. Verifiers that are not the leaker's neighbors send nothing.

@@ -160,7 +160,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "Other members report leaks that concern a network on {{ $labels.instance }}"
-          description: Its routes may be leaked, or its policy may omit a provider. "hopproof status" says what to do.
+          description: Its routes may be leaked, or its policy may omit a provider. "hopproof status" says what to do, and "hopproof budget block" mutes a sender.
 
       - alert: HopproofCacheFailed
         expr: hopproof_cache_failed == 1

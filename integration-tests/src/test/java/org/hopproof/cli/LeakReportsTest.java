@@ -49,7 +49,7 @@ class LeakReportsTest {
         options.replicaCount = 1;
         options.hostCount = 2;
         options.hostConfigurer = (host, config) -> config.leaks =
-                new LeakSettings("http://127.0.0.1:" + receiver.getAddress().getPort(), 1, null, true);
+                new LeakSettings("http://127.0.0.1:" + receiver.getAddress().getPort(), 1, null, null);
         lab = Lab.createTemporary(
                 new Topology(List.of(
                         new Policy(1, NONE, new int[] {2}, new int[] {3, 4}),
@@ -79,7 +79,7 @@ class LeakReportsTest {
     }
 
     @Test
-    void aLeakAndAMistypedProviderShowAtTheNetworksThatTheyConcern() throws Exception {
+    void aLeakShowsAtTheNetworksThatItConcerns() throws Exception {
         try (StreamRouter router = new StreamRouter(lab.getRouterProfile(2))) {
             router.announceRoutes(0, 3, Role.CUSTOMER, 3, 1, 4, 5);
 
@@ -94,15 +94,41 @@ class LeakReportsTest {
                     .anyMatch(body -> body.path("text").asText().startsWith("AS5 has 1 new reports")));
             assertThat(new ApiClient(lab.getRouterProfile(3)).getNetworkStatus().warnings())
                     .noneMatch(warning -> warning.contains("reports"));
-        }
 
+            runAs(5, "budget block 3");
+            waitUntil(() -> runAs(5, "incidents --reports"), String::isEmpty);
+        }
+    }
+
+    @Test
+    void aMistypedProviderShowsUntilItIsCorrected() throws Exception {
+        try (StreamRouter router = new StreamRouter(lab.getRouterProfile(2))) {
+            router.announceRoutes(7, 8, Role.CUSTOMER, 6);
+            runAs(6, "policy set --providers 4 --force");
+
+            assertThat(waitForStatus(6, "AS2 reports that you are its customer"))
+                    .contains("your policy does not list it");
+
+            runAs(6, "policy set --providers 2 --force");
+            waitUntil(() -> runAs(6, "incidents --reports"), String::isEmpty);
+        }
+    }
+
+    /** AS6 omits AS2 on purpose, and has its route announced to AS1 alone. A report would show that AS1 is a neighbor of AS2. */
+    @Test
+    void aCustomerThatOmitsItsProviderLearnsNothingOfThatProvidersPeer() throws Exception {
         runAs(6, "policy set --providers 4 --force");
         try (StreamRouter router = new StreamRouter(lab.getRouterProfile(1))) {
             router.announceRoutes(7, 8, Role.PEER, 2, 6);
+            waitForStatus(2, "AS1 reports that routes that you announce to it, such as 10.0.7.0/24, are leaks");
 
-            assertThat(waitForStatus(6, "AS2 reports that its neighbors treat your routes through it"))
-                    .contains("10.0.7.0/24", "your policy does not list it")
-                    .doesNotContain("AS1");
+            // AS2 forwards this later accusation, and so would have forwarded the first.
+            runAs(2, "policy add --providers 3 --force");
+            runAs(3, "policy set --providers 1 --customers 2 --force");
+            router.announceRoutes(8, 9, Role.PEER, 2, 3);
+            waitForStatus(3, "AS2 reports that its neighbors treat routes that it has learned from you");
+
+            assertThat(runAs(6, "incidents --reports")).isEmpty();
         }
     }
 }

@@ -76,15 +76,22 @@ final class Accuser {
         return nextIndex < 0 ? RouteKey.FIRST : records.getKey(nextIndex);
     }
 
-    /** Only a route that the accused has announced to the verifier itself may be reported. */
+    /**
+     * Only a route that the accused has announced to the verifier itself may be reported. It names the networks to forward
+     * to only if the accused's own record says that the route came from a provider or a peer.
+     */
     private static void addRoute(LeakedRoute route, Incident.Link link, Map<Integer, Route> routesByOrigin) {
         DecodedPath path = route.path().decode();
         int[] asns = path.result().asns;
         int hopCount = path.result().hopCount;
         if (path.route().role != Role.OBSERVER && hopCount >= 2 && asns[hopCount - 1] == link.leaker()) {
+            boolean isConfirmed = path.isFromProviderOrPeer(hopCount - 2);
+            int origin = isConfirmed ? asns[0] : 0;
             route.key().prefix().copyTo(path.route());
             routesByOrigin.putIfAbsent(
-                    asns[0], ReportExchange.createRoute(PrefixText.format(path.route()), asns[0], asns[hopCount - 2]));
+                    origin,
+                    ReportExchange.createRoute(
+                            PrefixText.format(path.route()), origin, isConfirmed ? asns[hopCount - 2] : 0));
         }
     }
 }

@@ -34,6 +34,11 @@ record DecodedPath(Update route, Result result) {
                         || result.getReceiverAspaAnswer(leakHop - 1) == Answer.PROVIDER);
     }
 
+    /** Returns whether the receiver of {@code hop} lists its sender as a provider or a peer. The sender cannot cause that. */
+    boolean isFromProviderOrPeer(int hop) {
+        return result.getReceiverAnswer(hop) == Answer.PROVIDER || result.getReceiverAnswer(hop) == Answer.PEER;
+    }
+
     List<Long> findPossiblyIncompletePolicies() {
         return ResultText.findPossiblyIncompletePolicies(result, route.role);
     }

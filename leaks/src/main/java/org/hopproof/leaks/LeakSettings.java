@@ -12,23 +12,20 @@ import org.jspecify.annotations.Nullable;
  * @param webhookUrl receives a POST when an incident starts, changes its state and ends
  * @param holdDownSeconds how long after its last route an incident can resume; its end is notified after that
  * @param rejectionHoldSeconds how long proven leaks stay rejected once the log is stale
- * @param sendReports whether the host tells other members of leaks; it receives their reports in any case. With it, a
- *     customer hears of an omitted provider or a leak within seconds. It is off because forwarding lets a customer that can
- *     steer announcements test this network's peerings without a charge. Turn it on where customers cannot, or where the
- *     peerings are public. See journal/member-reports.md
+ * @param sendReports whether the host tells other members of leaks; it receives their reports in any case
  */
 public record LeakSettings(
         @Nullable String webhookUrl, Integer holdDownSeconds, Integer rejectionHoldSeconds, Boolean sendReports) {
     private static final int DEFAULT_REJECTION_HOLD_SECONDS = (int) WatchedTable.DEFAULT_HOLD_DURATION.toSeconds();
 
-    public static final LeakSettings DEFAULT = new LeakSettings(null, 60, DEFAULT_REJECTION_HOLD_SECONDS, false);
+    public static final LeakSettings DEFAULT = new LeakSettings(null, 60, DEFAULT_REJECTION_HOLD_SECONDS, true);
 
     private static final int MAX_SECONDS = 86_400;
 
     public LeakSettings {
         holdDownSeconds = Objects.requireNonNullElse(holdDownSeconds, 60);
         rejectionHoldSeconds = Objects.requireNonNullElse(rejectionHoldSeconds, DEFAULT_REJECTION_HOLD_SECONDS);
-        sendReports = Objects.requireNonNullElse(sendReports, false);
+        sendReports = Objects.requireNonNullElse(sendReports, true);
         checkSeconds("hold_down_seconds", holdDownSeconds);
         checkSeconds("rejection_hold_seconds", rejectionHoldSeconds);
         if (webhookUrl != null) {

@@ -21,6 +21,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.hopproof.core.path.Update;
+import org.hopproof.leaks.report.CustomerReporter;
 import org.hopproof.leaks.report.HostContext;
 import org.hopproof.leaks.report.ReportDigests;
 import org.hopproof.leaks.report.ReportExchange;
@@ -136,6 +137,7 @@ public final class LeakTracker implements AutoCloseable {
     private void startReports(Host host, boolean isSending) {
         ReportExchange exchange = new ReportExchange(new HostContext(host), clock, new SecureRandom());
         Accuser accuser = new Accuser(exchange, clock);
+        CustomerReporter customerReporter = new CustomerReporter(host.getNodes(), exchange, clock);
         ReportDigests digests = new ReportDigests(exchange, clock);
         reports = exchange;
         host.getNotices().setHandler(exchange::receiveNotice);
@@ -144,6 +146,7 @@ public final class LeakTracker implements AutoCloseable {
             if (isSending) {
                 accuser.sendAccusations(incidents.getUnclosedIncidents());
                 exchange.forwardAccusations();
+                customerReporter.runRound();
             }
             if (webhook != null) {
                 webhook.enqueueDigests(digests.takeDueBodies());

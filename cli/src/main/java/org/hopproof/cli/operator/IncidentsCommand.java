@@ -38,6 +38,10 @@ public final class IncidentsCommand implements Callable<Integer> {
     }
 
     private static String formatReport(JsonNode report) {
+        if (report.path("kind").asText().equals("customer")) {
+            return "report of AS%s since %s: this network is its customer, and does not list it as a provider"
+                    .formatted(report.path("sender"), report.path("since").asText());
+        }
         return "report of AS%s since %s: AS%s leaks %s; this network is the %s"
                 .formatted(
                         report.path("sender"),

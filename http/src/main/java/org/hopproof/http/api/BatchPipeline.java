@@ -17,6 +17,7 @@ import org.hopproof.formats.evidence.EvidenceAudit;
 import org.hopproof.formats.text.JsonLines;
 import org.hopproof.formats.text.ResultJson;
 import org.hopproof.http.api.LineSplitter.LineGroup;
+import org.hopproof.verifier.Verification;
 import org.hopproof.verifier.Verifier;
 import org.hopproof.verifier.VerifierClient;
 import org.jspecify.annotations.Nullable;

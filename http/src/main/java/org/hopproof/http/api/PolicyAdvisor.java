@@ -15,6 +15,7 @@ import org.hopproof.core.path.Asn;
 import org.hopproof.core.path.Role;
 import org.hopproof.core.policy.Policy;
 import org.hopproof.core.policy.Relation;
+import org.hopproof.leaks.report.CustomerCheck;
 import org.hopproof.node.Node;
 import org.hopproof.verifier.WatchedTable.NeighborCount;
 import org.jspecify.annotations.Nullable;
@@ -51,12 +52,14 @@ final class PolicyAdvisor {
 
     private final Policy current;
     private final Set<Integer> routeServers;
+    private final int[] customersInUse;
     private final Map<Integer, Neighbor> neighbors = new TreeMap<>(Integer::compareUnsigned);
 
     /** @param routeServers the route servers whose ASN a router states as its session's peer, and 0 for any other */
     PolicyAdvisor(Policy current, List<NeighborCount> counts, Set<Integer> routeServers) {
         this.current = current;
         this.routeServers = routeServers;
+        customersInUse = CustomerCheck.listCustomersInUse(current, counts);
         for (NeighborCount count : counts) {
             if (count.role() != Role.OBSERVER && count.neighbor() != current.asn()) {
                 Neighbor neighbor = neighbors.computeIfAbsent(count.neighbor(), ignored -> new Neighbor());
@@ -118,11 +121,8 @@ final class PolicyAdvisor {
                                         || (getRoles(asn).contains(Role.ROUTE_SERVER) && !isEveryRouteServerNamed()))));
     }
 
-    /** Returns the neighbors whose routes this network passes to its providers and peers. */
-    IntStream streamCustomersInUse() {
-        return streamNeighbors()
-                .filter(asn -> getRoles(asn).contains(Role.CUSTOMER)
-                        || (getNeighbor(asn).hasRouteWithoutRole && current.getRelation(asn) == Relation.CUSTOMER));
+    int[] getCustomersInUse() {
+        return customersInUse;
     }
 
     /**

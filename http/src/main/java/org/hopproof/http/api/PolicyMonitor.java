@@ -8,11 +8,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
-import org.hopproof.core.path.Role;
-import org.hopproof.core.path.Update;
 import org.hopproof.core.policy.Policy;
-import org.hopproof.core.verdict.Answer;
-import org.hopproof.core.verdict.Result;
+import org.hopproof.leaks.report.CustomerCheck;
 import org.hopproof.net.Clock;
 import org.hopproof.node.Host;
 import org.hopproof.node.Node;
@@ -64,37 +61,10 @@ final class PolicyMonitor {
         long startNanos = clock.getMonotonicNanos();
         return PolicyAdvisor.create(node, policy, services).thenCompose(advisor -> {
             long scanNanos = clock.getMonotonicNanos() - startNanos;
-            return findOmittingCustomers(node, advisor.streamCustomersInUse().toArray())
+            return CustomerCheck.findOmittingCustomers(node, advisor.getCustomersInUse())
                     .thenApplyAsync(customers -> new Outcome(
                             describeFindings(policy, advisor, customers), startNanos + REUSE_FACTOR * scanNanos));
         });
-    }
-
-    /** Verifies the hop from each customer as this network's upstreams do. Its own verdicts never ask about that hop. */
-    private static CompletableFuture<int[]> findOmittingCustomers(Node node, int[] customers) {
-        Update[] hops = IntStream.of(customers)
-                .mapToObj(customer -> Update.of(Role.OBSERVER, node.getAsn(), customer))
-                .toArray(Update[]::new);
-        Result[] results = new Result[hops.length];
-        return Verification.verifyAll(
-                        node.getVerifier().getEventLoop(),
-                        node.getVerifier().createClient("policy check"),
-                        hops,
-                        results,
-                        false)
-                .thenApply(ignored -> IntStream.range(0, customers.length)
-                        .filter(index -> deniesProvider(results[index]))
-                        .map(index -> customers[index])
-                        .toArray());
-    }
-
-    private static boolean deniesProvider(Result result) {
-        if (result.hopCount == 0) {
-            return false;
-        }
-        Answer answer =
-                result.getSenderAnswer(0) == Answer.NONE ? result.getSenderAspaAnswer(0) : result.getSenderAnswer(0);
-        return answer == Answer.NOT_PROVIDER || answer == Answer.PEER;
     }
 
     private List<String> describeFindings(Policy policy, PolicyAdvisor advisor, int[] omittingCustomers) {

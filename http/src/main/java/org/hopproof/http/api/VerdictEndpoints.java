@@ -17,6 +17,7 @@ import org.hopproof.leaks.LeakTracker;
 import org.hopproof.node.Host;
 import org.hopproof.node.Node;
 import org.hopproof.prover.store.Access;
+import org.hopproof.verifier.Verification;
 
 /** Verifies one path or a batch. These routes are not watched, so they are never listed as leaks. Thread-safe. */
 final class VerdictEndpoints {

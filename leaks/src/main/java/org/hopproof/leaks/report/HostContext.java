@@ -29,6 +29,12 @@ public record HostContext(Host host) implements ReportExchange.Context {
     }
 
     @Override
+    public boolean isBlocked(int asn, int sender) {
+        Node node = host.findNode(asn);
+        return node != null && node.getProver().getBudget().isBlocked(sender);
+    }
+
+    @Override
     public void sendNotice(LeakNotice notice) {
         Directory directory = getDirectory();
         int index = directory.findIndex(notice.getRecipient());

@@ -54,6 +54,9 @@ public final class ReportExchange {
         @Nullable
         Relation findRelation(int asn, int neighbor);
 
+        /** Returns whether the local network {@code asn} has blocked {@code sender}. */
+        boolean isBlocked(int asn, int sender);
+
         /** Sends it to each host of its recipient, if that is a member. */
         void sendNotice(LeakNotice notice);
     }
@@ -77,14 +80,10 @@ public final class ReportExchange {
         this.random = random;
     }
 
-    /** Ignores a notice that is malformed, or whose sender the source host does not run. */
+    /** Ignores a notice that is malformed, or whose sender is blocked or not run by the source host. */
     public void receiveNotice(int sourceHostIndex, byte[] payload) {
         LeakNotice notice = parseNotice(payload);
-        if (notice == null || !context.isHostedBy(notice.getSender(), sourceHostIndex)) {
-            return;
-        }
-        Relation relation = context.findRelation(notice.getRecipient(), notice.getSender());
-        if (relation == null || (notice.getKind() == Kind.ACCUSED && relation == Relation.NONE)) {
+        if (notice == null || !context.isHostedBy(notice.getSender(), sourceHostIndex) || !isRelevant(notice)) {
             return;
         }
         entriesByAsn
@@ -99,6 +98,14 @@ public final class ReportExchange {
                             earlier == null ? clock.getWallMillis() : earlier.sinceMillis,
                             clock.getMonotonicNanos());
                 });
+    }
+
+    private boolean isRelevant(LeakNotice notice) {
+        Relation relation = context.findRelation(notice.getRecipient(), notice.getSender());
+        return relation != null
+                && !(notice.getKind() == Kind.ACCUSED && relation == Relation.NONE)
+                && !(notice.getKind() == Kind.CUSTOMER && relation == Relation.PROVIDER)
+                && !context.isBlocked(notice.getRecipient(), notice.getSender());
     }
 
     /** Returns the notice with only its known fields, and its prefixes in canonical form. */
@@ -155,12 +162,21 @@ public final class ReportExchange {
         context.sendNotice(createNotice(Kind.ACCUSED, verifier, accused, routes));
     }
 
+    /** Tells each of {@code customers} that its policy omits {@code provider}. */
+    void sendOmissions(int provider, int[] customers) {
+        for (int customer : customers) {
+            context.sendNotice(createNotice(Kind.CUSTOMER, provider, customer, List.of(createRoute(null, 0, 0))));
+        }
+    }
+
+    /** Also removes those that a block or a corrected policy has ended. */
     public void removeExpiredNotices() {
         long nowNanos = clock.getMonotonicNanos();
         entriesByAsn
                 .values()
                 .forEach(entries -> entries.forEach((key, entry) -> {
-                    if (nowNanos - entry.receivedNanos > LIFETIME.toNanos() && entries.remove(key, entry)) {
+                    if ((nowNanos - entry.receivedNanos > LIFETIME.toNanos() || !isRelevant(entry.notice))
+                            && entries.remove(key, entry)) {
                         entryCount.decrementAndGet();
                     }
                 }));
@@ -181,7 +197,9 @@ public final class ReportExchange {
                 .collect(Collectors.toCollection(ArrayList::new));
         Collections.shuffle(accusations, random);
         int maxSize = forwardNanos.size() + MAX_FORWARDS_PER_ROUND;
-        for (int position = 0; position < MAX_ROUTE_COUNT; position++) {
+        int maxRouteCount =
+                accusations.stream().mapToInt(LeakNotice::getRoutesCount).max().orElse(0);
+        for (int position = 0; position < maxRouteCount; position++) {
             for (LeakNotice accusation : accusations) {
                 if (position < accusation.getRoutesCount() && forwardNanos.size() < maxSize) {
                     Route route = accusation.getRoutes(position);
@@ -202,7 +220,7 @@ public final class ReportExchange {
     }
 
     private void forwardRoute(Kind kind, int sender, int recipient, Route route, long nowNanos) {
-        if (forwardNanos.putIfAbsent(new Forward(sender, recipient), nowNanos) == null) {
+        if (recipient != 0 && forwardNanos.putIfAbsent(new Forward(sender, recipient), nowNanos) == null) {
             context.sendNotice(createNotice(kind, sender, recipient, List.of(createRoute(route.getPrefix(), 0, 0))));
         }
     }

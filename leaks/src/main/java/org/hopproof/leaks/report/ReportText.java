@@ -17,10 +17,10 @@ final class ReportText {
 
     private enum Cause {
         OMITTED_PROVIDER(
-                "its neighbors treat your routes through it%s as leaks, and your policy does not list it. If it"
-                        + " is your provider, add it with 'hopproof policy add --providers'"),
+                "you are its customer%s, and your policy does not list it as a provider, so other members reject"
+                        + " your routes through it. If it is your provider, add it with 'hopproof policy add --providers'"),
         LEAKING_NEIGHBOR("its neighbors treat routes that it has learned from you%s as leaks. Ask it to fix its export"
-                + " filter; if it is your provider and your policy says otherwise, correct that"),
+                + " filter"),
         OWN_LEAK("routes that you announce to it%s are leaks. Check your export filter, and whether the customer that"
                 + " sent them lists you as its provider"),
         CUSTOMER_MISTAKE("routes that you announce to it%s are leaks, although it is your customer. Ask it to list you"
@@ -55,7 +55,7 @@ final class ReportText {
         if (kind.equals(Labels.format(Kind.ORIGIN))) {
             return Cause.LEAKED_PREFIX;
         }
-        return relation == Relation.NONE ? Cause.OMITTED_PROVIDER : Cause.LEAKING_NEIGHBOR;
+        return kind.equals(Labels.format(Kind.CUSTOMER)) ? Cause.OMITTED_PROVIDER : Cause.LEAKING_NEIGHBOR;
     }
 
     private static String describeCause(Cause cause, List<LeakReport> reports) {

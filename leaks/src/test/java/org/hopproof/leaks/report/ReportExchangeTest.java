@@ -4,8 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
 import org.hopproof.core.policy.Relation;
 import org.hopproof.leaks.report.proto.LeakNotice;
 import org.hopproof.leaks.report.proto.LeakNotice.Kind;
@@ -14,15 +16,17 @@ import org.hopproof.net.Clock;
 import org.hopproof.transport.NoticeChannel;
 import org.junit.jupiter.api.Test;
 
-/** The host runs AS10, whose providers are below 10, its peers 11 to 9,999 and its customer AS20000. Host N runs ASN N. */
+/** The host runs AS10, whose providers are below 10, its peers 11 to 100,010 and its customer AS200000. Host N runs ASN N. */
 class ReportExchangeTest implements ReportExchange.Context, Clock {
     private static final int ASN = 10;
-    private static final int CUSTOMER = 20_000;
-    private static final int STRANGER = 30_000;
+    private static final int PEER_COUNT = 100_000;
+    private static final int CUSTOMER = 200_000;
+    private static final int STRANGER = 300_000;
     private static final String PREFIX = "192.0.2.0/24";
 
     private final ReportExchange exchange = new ReportExchange(this, this, new Random(1));
     private final List<LeakNotice> sent = new ArrayList<>();
+    private final Set<Integer> blockedAsns = new HashSet<>();
     private long nowNanos;
 
     @Override
@@ -35,10 +39,15 @@ class ReportExchangeTest implements ReportExchange.Context, Clock {
         if (asn != ASN) {
             return null;
         }
-        if (neighbor >= 10_000) {
+        if (neighbor > ASN + PEER_COUNT) {
             return neighbor == CUSTOMER ? Relation.CUSTOMER : Relation.NONE;
         }
         return neighbor < ASN ? Relation.PROVIDER : Relation.PEER;
+    }
+
+    @Override
+    public boolean isBlocked(int asn, int sender) {
+        return blockedAsns.contains(sender);
     }
 
     @Override
@@ -79,14 +88,14 @@ class ReportExchangeTest implements ReportExchange.Context, Clock {
 
     @Test
     void forwardsOnlyThePrefixAndNeverTheAccuserOrAnotherHop() {
-        receiveNotice(Kind.ACCUSED, 11, ReportExchange.createRoute(PREFIX, 40_000, 40_001));
+        receiveNotice(Kind.ACCUSED, 11, ReportExchange.createRoute(PREFIX, 400_000, 400_001));
         runRounds(5);
 
         Route example = ReportExchange.createRoute(PREFIX, 0, 0);
         assertThat(sent)
                 .containsExactly(
-                        createNotice(Kind.NEIGHBOR, ASN, 40_001, example),
-                        createNotice(Kind.ORIGIN, ASN, 40_000, example));
+                        createNotice(Kind.NEIGHBOR, ASN, 400_001, example),
+                        createNotice(Kind.ORIGIN, ASN, 400_000, example));
     }
 
     @Test
@@ -105,7 +114,7 @@ class ReportExchangeTest implements ReportExchange.Context, Clock {
 
     @Test
     void forwardsNothingFromACustomerAStrangerOrAnotherAccused() {
-        Route route = ReportExchange.createRoute(PREFIX, 40_000, 40_001);
+        Route route = ReportExchange.createRoute(PREFIX, 400_000, 400_001);
         receiveNotice(Kind.ACCUSED, CUSTOMER, route);
         receiveNotice(Kind.ACCUSED, STRANGER, route);
         receiveNotice(Kind.NEIGHBOR, 11, route);
@@ -133,24 +142,58 @@ class ReportExchangeTest implements ReportExchange.Context, Clock {
     }
 
     @Test
-    void theVictimOfALeakToThousandsOfNeighborsGetsOneNoticeInEachInterval() {
-        for (int interval = 0; interval < 3; interval++) {
-            for (int peer = 11; peer < 10_000; peer++) {
-                receiveNotice(Kind.ACCUSED, peer, ReportExchange.createRoute(PREFIX, 40_000, 40_000));
+    void theVictimOfALeakTo100000VerifiersHearsAtOnceAndGetsOneNoticeInEachInterval() {
+        long intervalSeconds = ReportExchange.REPEAT_INTERVAL.toSeconds();
+        for (int second = 0; second < 3 * intervalSeconds; second++) {
+            for (long index = second % intervalSeconds; index < PEER_COUNT; index += intervalSeconds) {
+                receiveNotice(
+                        Kind.ACCUSED, ASN + 1 + (int) index, ReportExchange.createRoute(PREFIX, 400_000, 400_000));
             }
-            runRounds(ReportExchange.REPEAT_INTERVAL.toSeconds());
+            runRounds(1);
+            assertThat(sent).hasSize(1 + (int) (second / intervalSeconds));
         }
 
-        assertThat(sent).hasSize(3);
+        assertThat(exchange.getReportCount()).isEqualTo(PEER_COUNT);
+    }
+
+    @Test
+    void forwardsNothingOfAnAccusationThatNamesNoRecipient() {
+        receiveNotice(Kind.ACCUSED, 11, ReportExchange.createRoute(PREFIX, 0, 0));
+        runRounds(1);
+
+        assertThat(sent).isEmpty();
+        assertThat(exchange.listReports(ASN)).singleElement().returns(PREFIX, LeakReport::prefix);
+    }
+
+    @Test
+    void aBlockEndsTheReportsOfItsSenderAndTheirForwarding() {
+        Route route = ReportExchange.createRoute(PREFIX, 400_000, 400_001);
+        receiveNotice(Kind.ACCUSED, 11, route);
+        receiveNotice(Kind.ORIGIN, STRANGER, route);
+        receiveNotice(Kind.ORIGIN, 12, route);
+        blockedAsns.addAll(List.of(11, STRANGER));
+        runRounds(1);
+        receiveNotice(Kind.CUSTOMER, STRANGER, route);
+
+        assertThat(sent).isEmpty();
+        assertThat(exchange.listReports(ASN)).map(LeakReport::sender).containsExactly(12L);
+    }
+
+    @Test
+    void ignoresAnOmissionThatThePolicyRefutes() {
+        receiveNotice(Kind.CUSTOMER, 1, ReportExchange.createRoute(null, 0, 0));
+        receiveNotice(Kind.CUSTOMER, 11, ReportExchange.createRoute(null, 0, 0));
+
+        assertThat(exchange.listReports(ASN)).map(LeakReport::sender).containsExactly(11L);
     }
 
     @Test
     void floodingMembersDisplaceNoReportAndDelayNoForward() {
         receiveNotice(Kind.NEIGHBOR, STRANGER, ReportExchange.createRoute(PREFIX, 0, 0));
-        receiveNotice(Kind.ACCUSED, 1, ReportExchange.createRoute(PREFIX, 40_000, 40_000));
+        receiveNotice(Kind.ACCUSED, 1, ReportExchange.createRoute(PREFIX, 400_000, 400_000));
         Random random = new Random(2);
         for (int count = 0; count < 5000; count++) {
-            receiveNotice(Kind.NEIGHBOR, 50_000 + count % 1000, ReportExchange.createRoute(PREFIX, 0, 0));
+            receiveNotice(Kind.NEIGHBOR, 500_000 + count % 1000, ReportExchange.createRoute(PREFIX, 0, 0));
             receiveNotice(
                     Kind.ACCUSED,
                     11 + count % 50,
@@ -164,12 +207,12 @@ class ReportExchangeTest implements ReportExchange.Context, Clock {
         assertThat(exchange.describeReports(ASN)).hasSize(2).allMatch(text -> text.length() < 400);
         assertThat(sent)
                 .hasSize(ReportExchange.MAX_FORWARDS_PER_ROUND)
-                .anyMatch(notice -> notice.getRecipient() == 40_000);
+                .anyMatch(notice -> notice.getRecipient() == 400_000);
     }
 
     @Test
     void aReportEndsUnlessItIsRepeated() {
-        receiveNotice(Kind.ACCUSED, 11, ReportExchange.createRoute(null, 40_000, 40_000));
+        receiveNotice(Kind.ACCUSED, 11, ReportExchange.createRoute(null, 400_000, 400_000));
         runRounds(ReportExchange.LIFETIME.toSeconds());
         assertThat(exchange.listReports(ASN)).singleElement().returns(null, LeakReport::prefix);
 

@@ -96,6 +96,10 @@ public final class Budget {
         return current.blockedQueriers.length + current.tokenKey[KeyedHash.KEY_LENGTH - 1];
     }
 
+    public boolean isBlocked(int querier) {
+        return Arrays.binarySearch(state.blockedQueriers, querier) >= 0;
+    }
+
     private void decideQuestion(Question question, Policy policy, boolean isOverloaded, Admission admission) {
         BudgetState state = this.state;
         BudgetSettings settings = this.settings;

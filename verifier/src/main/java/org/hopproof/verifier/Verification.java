@@ -1,16 +1,13 @@
-package org.hopproof.http.api;
+package org.hopproof.verifier;
 
 import io.netty.channel.EventLoop;
 import java.util.concurrent.CompletableFuture;
 import org.hopproof.core.path.Update;
 import org.hopproof.core.verdict.Result;
-import org.hopproof.verifier.VerdictListener;
-import org.hopproof.verifier.VerifierClient;
-import org.hopproof.verifier.VerifierSession;
 import org.jspecify.annotations.Nullable;
 
 /** Verifies a group of updates in a session of its own, on one of the verifier's event loops. */
-final class Verification implements VerdictListener {
+public final class Verification implements VerdictListener {
     private final CompletableFuture<Void> completion = new CompletableFuture<>();
     private final Result[] results;
 
@@ -25,7 +22,7 @@ final class Verification implements VerdictListener {
      * Stores the result of each non-null update at the same index of {@code results}. May be called from any thread;
      * both arrays belong to {@code eventLoop} until the future completes.
      */
-    static CompletableFuture<Void> verifyAll(
+    public static CompletableFuture<Void> verifyAll(
             EventLoop eventLoop,
             VerifierClient client,
             @Nullable Update[] updates,
