@@ -29,6 +29,7 @@
       <outputDirectory>.</outputDirectory>
       <includes>
         <include>conf/**</include>
+        <include>grafana/**</include>
         <include>prometheus/**</include>
         <include>systemd/**</include>
         <include>tutorial/**</include>
@@ -43,7 +44,6 @@
         <include>LICENSE</include>
         <include>README.md</include>
         <include>docs/**</include>
-        <include>journal/**</include>
         <include>routers/**</include>
       </includes>
       <fileMode>0644</fileMode>

@@ -138,7 +138,8 @@ public final class VerifierGroup {
                 sumByLabel(verdicts, loop -> loop.counters.lookupCounts),
                 sumCounter(loop -> loop.counters.provenLeakCount),
                 sumCounter(loop -> loop.counters.leakingRouteCount),
-                sumCounter(loop -> loop.counters.blockedHopCount));
+                sumCounter(loop -> loop.counters.blockedHopCount),
+                sumByLabel(verdicts, loop -> loop.watcher.routeVerdictCounts));
     }
 
     /** Returns all event loops, starting at the next home loop. */

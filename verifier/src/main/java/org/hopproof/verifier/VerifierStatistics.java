@@ -14,6 +14,7 @@ import java.util.Map;
  * @param watchedRouteBytes the memory of the watched routes
  * @param freeRouteBytes what further watched routes may take; at 0 they are refused
  * @param unwatchedRoutes the announcements that were refused at a limit of watched routes
+ * @param routeVerdicts the watched routes that have a result, by their present verdict
  */
 public record VerifierStatistics(
         Map<String, Long> verdicts,
@@ -31,4 +32,5 @@ public record VerifierStatistics(
         Map<String, Long> lookups,
         long provenLeaks,
         long leakingRoutes,
-        long blockedHops) {}
+        long blockedHops,
+        Map<String, Long> routeVerdicts) {}

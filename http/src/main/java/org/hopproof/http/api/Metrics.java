@@ -26,7 +26,7 @@ final class Metrics {
 
     private Metrics() {}
 
-    static ApiResponse formatResponse(HostStatus status, EnforcementHealth enforcement) {
+    static ApiResponse formatResponse(HostStatus status, EnforcementHealth enforcement, RouterMetrics routers) {
         Metrics metrics = new Metrics();
         metrics.addHostMetrics(status);
         metrics.addVerifierMetrics(status.statistics().verifier());
@@ -34,6 +34,7 @@ final class Metrics {
 
         metrics.addRouterMetrics(status.routers());
         enforcement.addMetrics(metrics.series);
+        routers.addMetrics(metrics.series);
         metrics.addLeakMetrics(status.leaks());
         metrics.addAspaMetrics(status.aspa());
         return metrics.formatSeries();
@@ -102,6 +103,7 @@ final class Metrics {
         series.addCounter("failed_questions", "Questions with no answer.", "reason", verifier.failedQuestions());
         series.addCounter("pushed_changes", "Verdict changes sent for watched routes.", verifier.pushedChanges());
         series.addGauge("watched_routes", "Routers' routes that are watched.", verifier.watchedRoutes());
+        series.addGauge("routes", "Those with a result, by present verdict.", "verdict", verifier.routeVerdicts());
         series.addGauge("watched_route_bytes", "Memory of the watched routes.", verifier.watchedRouteBytes());
         series.addGauge("watched_route_free_bytes", "Memory left for watched routes.", verifier.freeRouteBytes());
         series.addCounter(

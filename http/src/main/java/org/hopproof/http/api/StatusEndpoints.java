@@ -35,12 +35,7 @@ record StatusEndpoints(
         dispatcher.addPublicPath("/health", this::getHealth);
         dispatcher.addHostPath("/status", Access.ROUTER, request -> getHostStatus());
         dispatcher.addHostPath("/status/questions", Access.OPERATOR, request -> countQuestions());
-        dispatcher.addHostPath(
-                Dispatcher.METRICS_PATH,
-                Access.ROUTER,
-                request -> Metrics.formatResponse(
-                        getHostStatus(),
-                        new EnforcementHealth(services.enforcement().getRouterStatuses())));
+        dispatcher.addHostPath(Dispatcher.METRICS_PATH, Access.ROUTER, this::getMetrics);
         dispatcher.addEndpoint(new Endpoint(HttpMethod.GET, "status", Access.ROUTER, this::checkNetwork));
         dispatcher.addEndpoint(new Endpoint(
                 HttpMethod.GET, "metrics-credential", Access.ROUTER, StatusEndpoints::getMetricsCredential));
@@ -54,6 +49,18 @@ record StatusEndpoints(
             throw prover.createUnavailable();
         }
         return Map.of("credential", credential);
+    }
+
+    /** Only the routers of the credential's network are named. */
+    private ApiResponse getMetrics(ApiRequest request) {
+        int asn = request.getNode().getAsn();
+        return Metrics.formatResponse(
+                getHostStatus(),
+                new EnforcementHealth(services.enforcement().getRouterStatuses()),
+                new RouterMetrics(
+                        services.getRouters(asn),
+                        new EnforcementEndpoints(host, services.enforcement(), services.leaks())
+                                .getRouterStatuses(asn)));
     }
 
     private ApiResponse getHealth() {

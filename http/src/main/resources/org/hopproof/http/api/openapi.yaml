@@ -230,7 +230,7 @@ paths:
                     items:
                       type: object
                       properties:
-                        kind: {type: string, enum: [accused, neighbor, origin], description: What this network is to the leak}
+                        kind: {type: string, enum: [accused, neighbor, origin, customer], description: "What this network is to the leak, or customer if its policy omits the sender"}
                         sender: {$ref: "#/components/schemas/Asn"}
                         accused: {$ref: "#/components/schemas/Asn"}
                         prefix: {type: string, nullable: true}

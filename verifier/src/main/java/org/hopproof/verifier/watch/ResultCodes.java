@@ -43,6 +43,10 @@ final class ResultCodes {
     }
 
     static Verdict getVerdict(int code) {
-        return VERDICTS[code >> 4 & 3];
+        return VERDICTS[getVerdictOrdinal(code)];
+    }
+
+    static int getVerdictOrdinal(int code) {
+        return code >> 4 & 3;
     }
 }

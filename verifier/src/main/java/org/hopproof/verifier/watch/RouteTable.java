@@ -137,7 +137,7 @@ public final class RouteTable extends PathSource {
             SharedTokens sharedTokens) {
         super(ownPolicy, querier, new WatchedPaths(sharedTokens), new Backlog());
         paths = (WatchedPaths) store;
-        routes = new WatchedRoutes(paths, prefixSource);
+        routes = new WatchedRoutes(paths, prefixSource, watcher.routeVerdictCounts);
         this.watcher = watcher;
         this.listener = listener;
         holdWindow = new HoldWindow(watcher.log, listener::getHoldMillis);
@@ -330,6 +330,7 @@ public final class RouteTable extends PathSource {
         watcher.removeTable(this);
         watcher.pipeline.releaseSource(this);
         watcher.watchedRouteCount -= routes.getSize();
+        routes.releaseVerdictCounts();
         watcher.routeMemory.addUsage(-reportedBytes);
         completeReleases();
         if (leakCount > 0 || lapsedCount > 0 || isMarkedStale) {

@@ -63,6 +63,9 @@ public final class WatchScheduler {
     final PathEncoder encoder = new PathEncoder();
     long watchedRouteCount;
 
+    /** By verdict, the watched routes that have a result. May be read from any thread. */
+    public final long[] routeVerdictCounts = new long[Verdict.values().length];
+
     /** Counts the paths and routes that updates have found in their tables. The {@link UpdateQueue} resets it. */
     int knownKeyCount;
 

@@ -4,6 +4,7 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectOpenCustomHashMap;
 import org.hopproof.core.crypto.SecretHash;
 import org.hopproof.core.path.Update;
 import org.hopproof.core.verdict.Result;
+import org.hopproof.core.verdict.Verdict;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -68,7 +69,14 @@ final class WatchedRoutes {
     private int firstFreeSparse = NO_ROUTE;
     private int denseCount;
 
-    WatchedRoutes(WatchedPaths paths, @Nullable PrefixSource prefixSource) {
+    /** By verdict, the routes that have a result. */
+    private final int[] verdictCounts = new int[Verdict.values().length];
+
+    private long[] totalVerdictCounts;
+
+    /** @param totalVerdictCounts the sum of {@link #verdictCounts} over the event loop's tables */
+    WatchedRoutes(WatchedPaths paths, @Nullable PrefixSource prefixSource, long[] totalVerdictCounts) {
+        this.totalVerdictCounts = totalVerdictCounts;
         this.paths = paths;
         this.prefixSource = prefixSource;
         dense = new RoutePages((prefixSource == null ? ADDRESS : STATE) + 1);
@@ -200,6 +208,7 @@ final class WatchedRoutes {
             int[] page = pages.getPage(route >> 1);
             int offset = pages.getOffset(route >> 1);
             page[offset + STATE] = (page[offset + STATE] & ~CODE_MASK) | resultCode;
+            countVerdict(resultCode, 1);
             long routeId = isSparse(route) ? readSparseId(page, offset) : route >> 1;
             route = page[offset + NEXT];
             listener.onRouteResult(routeId, result, true);
@@ -220,6 +229,8 @@ final class WatchedRoutes {
     }
 
     void setResultCode(int route, int resultCode) {
+        countVerdict(getResultCode(route), -1);
+        countVerdict(resultCode, 1);
         write(route, STATE, (read(route, STATE) & ~CODE_MASK) | resultCode);
     }
 
@@ -338,7 +349,24 @@ final class WatchedRoutes {
         linkNeighbors(target, target, target);
     }
 
+    private void countVerdict(int resultCode, int routeCount) {
+        if (resultCode != ResultCodes.AWAITING) {
+            int index = ResultCodes.getVerdictOrdinal(resultCode);
+            verdictCounts[index] += routeCount;
+            totalVerdictCounts[index] += routeCount;
+        }
+    }
+
+    /** Takes all routes out of the event loop's sums, which later changes do not reach. */
+    void releaseVerdictCounts() {
+        for (int index = 0; index < verdictCounts.length; index++) {
+            totalVerdictCounts[index] -= verdictCounts[index];
+        }
+        totalVerdictCounts = new long[verdictCounts.length];
+    }
+
     private void unlinkRoute(int route, long routeId) {
+        countVerdict(getResultCode(route), -1);
         linkNeighbors(route, getNext(route), read(route, PREVIOUS));
         paths.addRouteCount(getPathId(route), -1);
         if (getKind(route) == LONG_PREFIX) {

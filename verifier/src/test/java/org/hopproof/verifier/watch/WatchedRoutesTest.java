@@ -19,7 +19,8 @@ class WatchedRoutesTest {
     private record Route(int pathId, int resultCode, int ipVersion, int length, long high, long low) {}
 
     private final WatchedPaths paths = new WatchedPaths(new SharedTokens(new MemoryLimit(Long.MAX_VALUE)));
-    private final WatchedRoutes routes = new WatchedRoutes(paths, null);
+    private final long[] verdictCounts = new long[4];
+    private final WatchedRoutes routes = new WatchedRoutes(paths, null, verdictCounts);
     private final int[] pathIds = IntStream.rangeClosed(1, 7).map(this::addPath).toArray();
 
     @ParameterizedTest
@@ -37,6 +38,11 @@ class WatchedRoutesTest {
                 assertThat(listRoutes()).isEqualTo(expected);
                 routes.compactRoutes();
                 assertThat(routes.getFreeBytes()).isZero();
+                long[] expectedCounts = new long[verdictCounts.length];
+                expected.values().stream()
+                        .filter(route -> route.resultCode() != ResultCodes.AWAITING)
+                        .forEach(route -> expectedCounts[ResultCodes.getVerdictOrdinal(route.resultCode())]++);
+                assertThat(verdictCounts).isEqualTo(expectedCounts);
                 assertThat(routes.getSize()).isEqualTo(expected.size());
             }
         }
@@ -68,7 +74,7 @@ class WatchedRoutesTest {
     @Test
     void noStrideOfIdsAllocatesMostlyEmptyPages() {
         for (int stride : new int[] {1, 2, 3, 4, 5, 127, 1_000}) {
-            WatchedRoutes strided = new WatchedRoutes(paths, null);
+            WatchedRoutes strided = new WatchedRoutes(paths, null, new long[4]);
             for (long index = 0; index < 10_000; index++) {
                 paths.setFirstRoute(pathIds[0], WatchedPaths.NO_ROUTE);
                 strided.putRoute(index * stride, pathIds[0], new Update());
