@@ -1,5 +1,6 @@
 package org.hopproof.prover;
 
+import java.util.function.Supplier;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.io.Closeable;
@@ -133,6 +134,19 @@ public final class ProverGroup implements QuestionHandler, Closeable {
     public static ProverGroup start(
             HostFiles files, Identity identity, BudgetSettings limits, LogClient client, Clock clock)
             throws IOException {
+        MirrorFile mirrorFile = new MirrorFile(files.getMirrorFile(), client.getFederation());
+        return start(files, identity, limits, client, clock, mirrorFile::loadDirectory);
+    }
+
+    /** The same, with {@code savedDirectory} in place of the mirror's file. */
+    public static ProverGroup start(
+            HostFiles files,
+            Identity identity,
+            BudgetSettings limits,
+            LogClient client,
+            Clock clock,
+            Supplier<@Nullable Directory> savedDirectory)
+            throws IOException {
         DurableFiles.createSecretDirectory(files.dataDirectory());
         DataDirectoryLock lock = DataDirectoryLock.acquire(files.dataDirectory());
         StateCache cache = null;
@@ -141,7 +155,7 @@ public final class ProverGroup implements QuestionHandler, Closeable {
             cache = StateCache.open(files.dataDirectory(), clock);
             ProverGroup group =
                     new ProverGroup(files, lock, cache, origins, new WriterKey(identity), limits, client, clock);
-            group.mirror.resumeFrom(new MirrorFile(files.getMirrorFile(), client.getFederation()).loadDirectory());
+            group.mirror.resumeFrom(savedDirectory.get());
             group.driver.start();
             return group;
         } catch (IOException | RuntimeException e) {

@@ -27,6 +27,7 @@ import picocli.CommandLine.Spec;
             LargeRouterCommand.class,
             CollusionCommand.class,
             FaultsCommand.class,
+            FederationBenchCommand.class,
             HostOverloadCommand.class,
             LogBenchCommand.class,
             LogHostsCommand.class,

@@ -86,11 +86,8 @@ final class DeployBenchCommand implements Callable<Integer> {
             description = "The start, in Unix time (default: when all machines are ready).")
     private @Nullable Long startSeconds;
 
-    @Option(
-            names = "--barrier-port",
-            paramLabel = "PORT",
-            description = "Where the machine of log-0 tells the others the start time (default: 8470).")
-    private int barrierPort = 8470;
+    @Mixin
+    private DeployCommand.BarrierOptions barrier;
 
     @Option(
             names = "--output",
@@ -132,9 +129,7 @@ final class DeployBenchCommand implements Callable<Integer> {
                 || !Files.isWritable(outputFile.toAbsolutePath().resolveSibling("."))) {
             throw new BadInputException("--output " + outputFile + " is not a file in a writable directory");
         }
-        if (barrierPort < 1 || barrierPort > 0xFFFF) {
-            throw new BadInputException("--barrier-port " + barrierPort + " is outside the range 1 to 65535");
-        }
+        int barrierPort = barrier.getPort();
         if (skippedVerifierCount != null && skippedVerifierCount < 0) {
             throw new BadInputException("--skip-verifiers " + skippedVerifierCount + " is negative");
         }

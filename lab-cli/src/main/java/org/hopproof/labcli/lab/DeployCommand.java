@@ -25,7 +25,7 @@ import picocli.CommandLine.Spec;
 @Command(
         name = "deploy",
         description = "Runs a generated federation and its benchmarks on several machines.",
-        subcommands = {DeployBenchCommand.class, DeployMergeCommand.class})
+        subcommands = {DeployBenchCommand.class, DeployFederationCommand.class, DeployMergeCommand.class})
 public final class DeployCommand {
     @Spec
     private CommandSpec spec;
@@ -39,12 +39,28 @@ public final class DeployCommand {
         boolean isJson;
     }
 
+    /** The option of the commands in which the machines meet. */
+    static final class BarrierOptions {
+        @Option(
+                names = "--barrier-port",
+                paramLabel = "PORT",
+                description = "Where the machine of log-0 tells the others the start time (default: 8470).")
+        private int port = 8470;
+
+        int getPort() {
+            if (port < 1 || port > 0xFFFF) {
+                throw new BadInputException("--barrier-port " + port + " is outside the range 1 to 65535");
+            }
+            return port;
+        }
+    }
+
     static final class CreateOptions {
         @Option(
                 names = "--machines",
                 required = true,
                 paramLabel = "FILE",
-                description = "One machine a line: ADDRESS[:PORT] [host] [log] [relay] [site=NAME].")
+                description = "One machine a line: ADDRESS[:PORT] [host] [log] [relay] [light] [site=NAME].")
         Path machineFile;
 
         @Option(names = "--networks", paramLabel = "N", description = "The size of the generated topology.")

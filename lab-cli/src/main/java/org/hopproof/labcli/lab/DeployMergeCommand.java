@@ -1,5 +1,7 @@
 package org.hopproof.labcli.lab;
 
+import org.hopproof.lab.deploy.FederationWorker;
+import org.hopproof.lab.bench.federation.FederationReport;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -33,7 +35,7 @@ final class DeployMergeCommand implements Callable<Integer> {
     @Mixin
     private DeployCommand.CommonOptions common;
 
-    @Parameters(arity = "1..*", paramLabel = "REPORT", description = "The files that 'deploy bench' wrote.")
+    @Parameters(arity = "1..*", paramLabel = "REPORT", description = "The files that 'deploy bench' or 'deploy federation' wrote.")
     private List<Path> reportFiles;
 
     @Option(
@@ -64,11 +66,28 @@ final class DeployMergeCommand implements Callable<Integer> {
         if (!(relayMegabits >= 0)) {
             throw new BadInputException("--relay-mbit " + relayMegabits + " is not positive");
         }
+        Deployment deployment = Deployment.load(common.directory);
+        return deployment.lightMachines().isEmpty() ? mergeScenarios(deployment) : mergeFederation(deployment);
+    }
+
+    private int mergeFederation(Deployment deployment) throws IOException {
+        FederationReport report = FederationWorker.mergeReports(reportFiles);
+        spec.commandLine().getOut().println(common.isJson ? Json.MAPPER.writeValueAsString(report) : report.toText());
+        int machineCount = deployment.processNames().size();
+        if (report.machineCount() != machineCount) {
+            spec.commandLine()
+                    .getErr()
+                    .println("error: " + report.machineCount() + " reports were given for " + machineCount + " machines");
+            return ExitCode.SOFTWARE;
+        }
+        return report.listFailures().isEmpty() ? ExitCode.OK : ExitCode.SOFTWARE;
+    }
+
+    private int mergeScenarios(Deployment deployment) throws IOException {
         List<WorkerReport> reports = new ArrayList<>();
         for (Path file : reportFiles) {
             reports.add(WorkerReport.load(file));
         }
-        Deployment deployment = Deployment.load(common.directory);
         MergedRun run = MergedRun.merge(deployment, reports, deployment.selectMachines(excludedNames));
         PrintWriter output = spec.commandLine().getOut();
         if (common.isJson) {

@@ -27,6 +27,12 @@ public final class WorkerProcesses implements AutoCloseable {
     private final List<Process> processes = new ArrayList<>();
 
     public void startWorker(Class<?> mainClass, int heapMib, LabOptions options, Record assignment) throws IOException {
+        startWorker(mainClass, heapMib, options, assignment, Redirect.INHERIT);
+    }
+
+    /** Returns the process id. */
+    public long startWorker(Class<?> mainClass, int heapMib, LabOptions options, Record assignment, Redirect errorOutput)
+            throws IOException {
         List<String> command = new ArrayList<>(List.of(
                 Path.of(System.getProperty("java.home"), "bin", "java").toString(),
                 "-Xmx" + heapMib + "m",
@@ -38,22 +44,32 @@ public final class WorkerProcesses implements AutoCloseable {
         command.addAll(options.jvmOptions);
         command.addAll(
                 List.of("-cp", options.classPath, mainClass.getName(), Json.MAPPER.writeValueAsString(assignment)));
-        processes.add(
-                new ProcessBuilder(command).redirectError(Redirect.INHERIT).start());
+        Process process = new ProcessBuilder(command).redirectError(errorOutput).start();
+        processes.add(process);
+        return process.pid();
     }
 
     /** Has all workers run {@code request} together, and returns their results. */
     public <R> List<R> runRequest(Record request, Class<R> resultType) throws IOException {
+        sendRequest(request);
+        return readResults(resultType);
+    }
+
+    public void sendRequest(Record request) throws IOException {
         for (Process process : processes) {
             BufferedWriter input = process.outputWriter(UTF_8);
             input.write(Json.MAPPER.valueToTree(request) + "\n");
             input.flush();
         }
+    }
+
+    /** Waits for each worker's result of the last request. */
+    public <R> List<R> readResults(Class<R> resultType) throws IOException {
         List<R> results = new ArrayList<>();
         for (Process process : processes) {
             String line = process.inputReader(UTF_8).readLine();
             if (line == null) {
-                throw new IOException("the worker process " + process.pid() + " exited during " + request);
+                throw new IOException("the worker process " + process.pid() + " exited during a request");
             }
             results.add(Json.MAPPER.readValue(line, resultType));
         }

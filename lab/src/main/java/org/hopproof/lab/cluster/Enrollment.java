@@ -35,10 +35,6 @@ record Enrollment(ProcessDirectory directory) {
     private static final Logger LOGGER = LoggerFactory.getLogger(Enrollment.class);
     private static final int FORMAT_VERSION = 1;
 
-    Path getFederationKeyFile() {
-        return directory.path().resolve("federation.key");
-    }
-
     private Path getCommandFile() {
         return directory.path().resolve("enrollment.bin");
     }
@@ -67,7 +63,7 @@ record Enrollment(ProcessDirectory directory) {
                 Commands.setShape(empty.applyCommands(commands), federationKey, ShapeSample.rankProviders(topology)));
         commands.addAll(Commands.admit(empty, federationKey, admissions));
 
-        federationKey.save(getFederationKeyFile());
+        federationKey.save(directory.getFederationKeyFile());
         DurableFiles.writePublic(
                 getCommandFile(),
                 Binary.encode(
@@ -84,7 +80,7 @@ record Enrollment(ProcessDirectory directory) {
             return Binary.readList(input, Command::readFrom);
         });
         try (LogClient client = RemoteLogClient.createForOperator(
-                Federation.load(directory.getFederationFile()), SigningKey.load(getFederationKeyFile()), environment)) {
+                Federation.load(directory.getFederationFile()), SigningKey.load(directory.getFederationKeyFile()), environment)) {
             Polling.waitUntil(
                     "the log to enroll the members", ProcessGroup.READY_TIMEOUT, () -> tryAppend(client, commands));
         }

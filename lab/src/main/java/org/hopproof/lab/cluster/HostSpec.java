@@ -81,7 +81,7 @@ public record HostSpec(
     }
 
     /** Returns the first record of {@code asn}, without a policy or a writer. */
-    NetworkState createEmptyRecord(int asn) {
+    public NetworkState createEmptyRecord(int asn) {
         return States.create(
                         asn,
                         deriveKeys(asn),

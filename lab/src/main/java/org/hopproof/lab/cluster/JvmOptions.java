@@ -91,6 +91,25 @@ public final class JvmOptions {
         return command;
     }
 
+    /**
+     * Returns the options of a process that runs many hosts' provers on {@code coreCount} cores. It reports one processor, because
+     * each host would otherwise start a thread for each.
+     */
+    public static List<String> listLightHostOptions(int coreCount) {
+        return List.of(
+                "-XX:ActiveProcessorCount=1",
+                "-XX:+UseG1GC",
+                "-XX:ParallelGCThreads=" + coreCount,
+                "-XX:ConcGCThreads=" + (coreCount + 1) / 2,
+                "-XX:CICompilerCount=" + MIN_COMPILER_COUNT,
+                "-XX:+ExitOnOutOfMemoryError",
+                "--add-modules=jdk.incubator.vector",
+                "-Dio.netty.allocator.numDirectArenas=" + 2 * coreCount,
+                "-Djava.util.concurrent.ForkJoinPool.common.parallelism=" + coreCount,
+                "-Dorg.slf4j.simpleLogger.defaultLogLevel=warn",
+                "-Dorg.slf4j.simpleLogger.showDateTime=true");
+    }
+
     /** Returns the command of a host that is pinned to the machine's last {@link LabOptions#dedicatedCoreCount} cores. */
     static List<String> createDedicatedCommand(LabOptions options) throws IOException {
         int coreCount = options.dedicatedCoreCount;

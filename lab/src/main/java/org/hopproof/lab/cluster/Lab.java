@@ -131,7 +131,7 @@ public final class Lab implements Cluster, AutoCloseable {
 
     /** Returns the federation's private key, with which a client reads the log or admits a member. */
     public Path getFederationKeyFile() {
-        return new Enrollment(files.getProcessDirectory(ProcessKind.LOG.formatName(0))).getFederationKeyFile();
+        return files.getProcessDirectory(ProcessKind.LOG.formatName(0)).getFederationKeyFile();
     }
 
     public Path getDataDirectory(String name) {
@@ -233,9 +233,7 @@ public final class Lab implements Cluster, AutoCloseable {
                     getDataDirectory(name).toString(),
                     control.readState(faults),
                     leader.equals(Optional.of(name)),
-                    process.flatMap(ProcessId::sample)
-                            .map(ProcessId.Sample::cpuMillis)
-                            .orElse(0L),
+                    process.map(ProcessId::readCpuMillis).orElse(0L),
                     process.map(ProcessId::readResidentBytes).orElse(0L),
                     host.map(spec -> spec.asns().length).orElse(0),
                     host.map(HostSpec::httpAddress).orElse(null)));
@@ -321,6 +319,11 @@ public final class Lab implements Cluster, AutoCloseable {
     /** Returns whether the process reports that it is ready, and fails if it has exited. */
     public boolean checkReady(String name) throws IOException {
         return group.getControl(name).checkReady();
+    }
+
+    /** Returns the number of networks whose current bundle the relay {@code name} last reported. */
+    public int countBundles(String name) throws IOException {
+        return group.getControl(name).findReport().map(LabFiles.Report::bundleCount).orElse(0);
     }
 
     /** Starts every stopped process on its data, without waiting. */

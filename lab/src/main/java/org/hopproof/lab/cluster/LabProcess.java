@@ -38,6 +38,7 @@ import org.slf4j.LoggerFactory;
 public final class LabProcess {
     private static final Logger LOGGER = LoggerFactory.getLogger(LabProcess.class);
     private static final long POLL_INTERVAL_MILLIS = 50;
+    private static final long STATISTICS_NANOS_PER_ASN = 10_000;
 
     private final LabFiles files;
     private final String name;
@@ -54,6 +55,8 @@ public final class LabProcess {
     private ProcessFigures figures = ProcessFigures.NONE;
     private @Nullable LoopSampler sampler;
     private int committedCount;
+    private @Nullable BundleStatistics bundleStatistics;
+    private long statisticsNanos;
     private int bundleCount;
     private long fillMillis;
     private boolean isHostReady;
@@ -227,7 +230,7 @@ public final class LabProcess {
         RelayDaemon relayDaemon = findRelay();
         if (relayDaemon != null) {
             int connectedCount = relayDaemon.getRelay().getStatistics().connectedRelays();
-            BundleStatistics bundles = relayDaemon.getRelay().getBundleStatistics();
+            BundleStatistics bundles = readBundleStatistics(relayDaemon);
             int currentCount = bundles.currentBundles();
             if (currentCount != bundleCount) {
                 bundleCount = currentCount;
@@ -249,6 +252,16 @@ public final class LabProcess {
         boolean isReady = hasStarted && log != null && log.isReady();
         long leaderTerm = log != null && log.isLeader() ? log.getTerm() : 0;
         return new Report(self, isReady, leaderTerm, 0, 0, 0, 0, 0, 0, faults.generation(), figures);
+    }
+
+    /** They take time linear in the directory, which would be a third of an idle relay's cost at every poll. */
+    private BundleStatistics readBundleStatistics(RelayDaemon relayDaemon) {
+        long nowNanos = System.nanoTime();
+        if (bundleStatistics == null || nowNanos - statisticsNanos >= STATISTICS_NANOS_PER_ASN * layout.listedAsnCount()) {
+            bundleStatistics = relayDaemon.getRelay().getBundleStatistics();
+            statisticsNanos = nowNanos;
+        }
+        return bundleStatistics;
     }
 
     /** A full disk is a fault for the daemon to handle, so it must not end the process here. */

@@ -47,12 +47,17 @@ public final class Polling {
             if (System.nanoTime() - startNanos > timeout.toNanos()) {
                 throw new IOException("timed out after " + timeout.toSeconds() + " s waiting for " + subject);
             }
-            try {
-                Thread.sleep(interval);
-            } catch (InterruptedException e) {
-                Thread.currentThread().interrupt();
-                throw new InterruptedIOException("interrupted while waiting for " + subject);
-            }
+            sleep(Duration.ofMillis(interval));
+        }
+    }
+
+    /** Returns at once if {@code duration} is negative. */
+    public static void sleep(Duration duration) throws InterruptedIOException {
+        try {
+            Thread.sleep(Math.max(0, duration.toMillis()));
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw new InterruptedIOException("interrupted while waiting");
         }
     }
 }

@@ -23,7 +23,12 @@ public record ProcessDirectory(Path path) {
         return path.resolve(DATA_NAME);
     }
 
-    Path getFederationFile() {
+    /** Only the first log replica has this file. */
+    public Path getFederationKeyFile() {
+        return path.resolve("federation.key");
+    }
+
+    public Path getFederationFile() {
         return path.resolve(FEDERATION_NAME);
     }
 

@@ -11,7 +11,7 @@ import java.util.Optional;
  * Identifies one Linux process. The kernel reuses pids, so a process matches only if its start time and the boot id
  * match too; a stale pid is never signalled.
  */
-record ProcessId(long pid, long startTicks, String bootId) {
+public record ProcessId(long pid, long startTicks, String bootId) {
     /** The fields of {@code /proc/PID/stat} that a lab uses. */
     record Sample(boolean isPaused, long startTicks, long cpuMillis) {}
 
@@ -30,7 +30,7 @@ record ProcessId(long pid, long startTicks, String bootId) {
                 .orElseThrow(() -> new IOException("a lab needs Linux with /proc mounted"));
     }
 
-    static Optional<ProcessId> find(long pid) {
+    public static Optional<ProcessId> find(long pid) {
         return readSample(pid).map(sample -> new ProcessId(pid, sample.startTicks, BOOT_ID));
     }
 
@@ -43,7 +43,12 @@ record ProcessId(long pid, long startTicks, String bootId) {
         return sample().isPresent();
     }
 
-    long readResidentBytes() {
+    /** Returns 0 once the process has exited. */
+    public long readCpuMillis() {
+        return sample().map(Sample::cpuMillis).orElse(0L);
+    }
+
+    public long readResidentBytes() {
         return readProcFile(pid + "/status").stream()
                 .flatMap(String::lines)
                 .filter(line -> line.startsWith("VmRSS:"))

@@ -1,5 +1,10 @@
 package org.hopproof.lab.deploy;
 
+import org.hopproof.net.Clock;
+import org.hopproof.lab.cluster.ProcessDirectory;
+import org.hopproof.log.replica.ReplicaConfig;
+import java.util.function.Consumer;
+import org.hopproof.lab.bench.federation.FederationPlan;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -41,6 +46,7 @@ import org.jspecify.annotations.Nullable;
  * @param processNames the processes of each machine, by {@link Machine#id}
  * @param sites the site of each machine
  * @param relayNames the relays of each host, the preferred one first
+ * @param lightMachines the machines that run the light hosts of {@code bench federation}; if there are any, each host has one network
  */
 public record Deployment(
         int version,
@@ -51,8 +57,9 @@ public record Deployment(
         FederationLayout layout,
         Map<String, List<String>> processNames,
         Map<String, String> sites,
-        Map<String, List<String>> relayNames) {
-    private static final int FORMAT_VERSION = 3;
+        Map<String, List<String>> relayNames,
+        List<String> lightMachines) {
+    private static final int FORMAT_VERSION = 4;
     private static final int MACHINES_PER_RELAY = 8;
     private static final Pattern HOST_PERCENTAGE = Pattern.compile("hosts=([1-9][0-9]?)%");
     private static final String FILE_NAME = "deployment.json";
@@ -93,8 +100,13 @@ public record Deployment(
     public static Deployment create(Path directory, List<Machine> machines, Settings settings) throws IOException {
         List<Machine> hosts = selectMachines(machines, ProcessKind.HOST);
         List<Machine> replicas = selectMachines(machines, ProcessKind.LOG);
-        Topology topology =
-                settings.condition.createTopology(settings.topologyFile, settings.networkCount, settings.seed);
+        List<String> lightMachines = machines.stream()
+                .filter(machine -> machine.kinds().isEmpty())
+                .map(Machine::id)
+                .toList();
+        Topology topology = lightMachines.isEmpty()
+                ? settings.condition.createTopology(settings.topologyFile, settings.networkCount, settings.seed)
+                : createFederationTopology(settings, hosts.size(), lightMachines.size());
         Provisioner.checkCounts(
                 topology,
                 hosts.size(),
@@ -132,6 +144,7 @@ public record Deployment(
         addProcessNames(processNames, ProcessKind.HOST, hosts);
         addProcessNames(processNames, ProcessKind.LOG, replicas);
         addProcessNames(processNames, ProcessKind.RELAY, relays);
+        lightMachines.forEach(id -> processNames.putIfAbsent(id, List.of()));
         Map<String, String> sites = new LinkedHashMap<>();
         machines.forEach(machine -> sites.put(machine.id(), machine.site()));
         Map<Address, String> namesByAddress = layout.mapProcessNames();
@@ -152,9 +165,22 @@ public record Deployment(
                 layout,
                 processNames,
                 sites,
-                relayNames);
+                relayNames,
+                lightMachines);
         DurableFiles.writePublic(directory.resolve(FILE_NAME), Json.MAPPER.writeValueAsBytes(deployment));
         return deployment;
+    }
+
+    private static Topology createFederationTopology(Settings settings, int nodeCount, int lightMachineCount) {
+        if (settings.topologyFile != null || settings.standbyCount > 0 || settings.condition != LoadCondition.DEFAULT) {
+            throw new BadInputException("a deployment with the role light takes no --topology, --standbys or --condition");
+        }
+        FederationPlan.Size size = new FederationPlan.Size(settings.networkCount, nodeCount, settings.seed);
+        if (lightMachineCount > size.hostCount() - nodeCount) {
+            throw new BadInputException(
+                    lightMachineCount + " machines have the role light, for " + (size.hostCount() - nodeCount) + " light hosts");
+        }
+        return new FederationPlan(size).createLabTopology();
     }
 
     private static List<Machine> selectMachines(List<Machine> machines, ProcessKind kind) {
@@ -203,6 +229,22 @@ public record Deployment(
 
     public static Deployment load(Path directory) throws IOException {
         return Json.readFile(Json.MAPPER, directory.resolve(FILE_NAME), Deployment.class);
+    }
+
+    Address getBarrierAddress(int port) {
+        return new Address(layout.replicas().get(0).host(), port);
+    }
+
+    /** Returns null unless {@code machineId}, whose daemons are {@code lab}, serves the barrier. */
+    @Nullable
+    StartBarrier openBarrier(String machineId, Lab lab, int port, long runSeed, Consumer<String> progress) throws IOException {
+        String replicaName = ProcessKind.LOG.formatName(0);
+        if (!getProcessNames(machineId).contains(replicaName)) {
+            return null;
+        }
+        ReplicaConfig replica = ReplicaConfig.load(
+                new ProcessDirectory(lab.getDirectory().resolve(replicaName)).getConfigFile(ProcessKind.LOG));
+        return new StartBarrier(new Address(replica.listen().host(), port), runSeed, processNames.keySet(), Clock.SYSTEM, progress);
     }
 
     /** Returns the site of each host, by index. */

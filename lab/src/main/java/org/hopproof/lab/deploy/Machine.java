@@ -18,9 +18,10 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * One line of a machine list: {@code ADDRESS[:PORT] [host] [log] [relay] [site=NAME]}. The machine uses four consecutive ports.
+ * One line of a machine list: {@code ADDRESS[:PORT] [host] [log] [relay] [light] [site=NAME]}. The machine uses four consecutive ports.
  *
  * @param id the first field as written, by which commands select the machine
+ * @param kinds none for a machine that runs the light hosts of {@code bench federation}
  * @param site a host uses the relays of its own site
  */
 public record Machine(String id, Address firstAddress, List<ProcessKind> kinds, String site) {
@@ -28,6 +29,7 @@ public record Machine(String id, Address firstAddress, List<ProcessKind> kinds, 
     private static final Pattern COLUMN_TITLES = Pattern.compile("(?i)\"?(?:(?:host|machine|server|node|ip|dns)[ _-]?)?"
             + "(?:host|machine|server|node|ip|name|address|list|fqdn)(?:e?s)?:?(?:[\\s,;\"].*)?");
     static final String SITE_PREFIX = "site=";
+    private static final String LIGHT_ROLE = "light";
     private static final int DEFAULT_FIRST_PORT = 8471;
     private static final int PORT_COUNT = 4;
     private static final int MAX_MACHINE_COUNT = 100_000;
@@ -70,9 +72,13 @@ public record Machine(String id, Address firstAddress, List<ProcessKind> kinds, 
         }
         List<ProcessKind> kinds = Stream.of(fields)
                 .skip(1)
-                .filter(field -> !field.startsWith(SITE_PREFIX))
+                .filter(field -> !field.startsWith(SITE_PREFIX) && !field.equals(LIGHT_ROLE))
                 .map(role -> Labels.parse(ProcessKind.class, "role", role))
                 .toList();
+        boolean isLight = Stream.of(fields).skip(1).anyMatch(LIGHT_ROLE::equals);
+        if (isLight && !kinds.isEmpty()) {
+            throw new BadInputException("'" + id + "' has the role " + LIGHT_ROLE + " and another");
+        }
         List<String> sites =
                 Stream.of(fields).filter(field -> field.startsWith(SITE_PREFIX)).toList();
         if (sites.size() > 1) {
@@ -81,7 +87,7 @@ public record Machine(String id, Address firstAddress, List<ProcessKind> kinds, 
         return new Machine(
                 id,
                 address,
-                kinds.isEmpty() ? List.of(ProcessKind.HOST) : kinds,
+                kinds.isEmpty() && !isLight ? List.of(ProcessKind.HOST) : kinds,
                 sites.isEmpty() ? "" : sites.get(0).substring(SITE_PREFIX.length()));
     }
 

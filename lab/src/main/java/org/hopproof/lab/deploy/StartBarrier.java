@@ -1,5 +1,9 @@
 package org.hopproof.lab.deploy;
 
+import com.sun.net.httpserver.Headers;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.List;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import java.io.DataInputStream;
@@ -21,7 +25,7 @@ import org.hopproof.net.Clock;
 
 /**
  * Chooses the start time of a distributed run. One worker serves it over HTTP, and every worker polls it once it has
- * prepared its first phase. Thread-safe.
+ * prepared its first phase. A run in which they meet again numbers its rounds. Thread-safe.
  */
 final class StartBarrier implements AutoCloseable {
     /** Covers a poll that times out and the next one. */
@@ -38,22 +42,29 @@ final class StartBarrier implements AutoCloseable {
     private static final int LISTED_MACHINE_COUNT = 5;
     private static final String MACHINE_HEADER = "Hopproof-Machine";
 
-    private final Set<String> pendingMachines;
+    private static final String ROUND_HEADER = "Hopproof-Round";
+
+    private final List<String> machineIds;
+    private final Map<String, Round> rounds = new HashMap<>();
     private final int machineCount;
     private final Clock clock;
     private final Consumer<String> progress;
     private final HttpServer server;
-    private long lastArrivalMillis;
     private long lastProgressMillis;
 
-    /** 0 until it is chosen. */
-    private long startWallMillis;
+    private final class Round {
+        final Set<String> pendingMachines = new LinkedHashSet<>(machineIds);
+        long lastArrivalMillis;
+
+        /** 0 until it is chosen. */
+        long startWallMillis;
+    }
 
     /** Only the workers with the same {@code seed} count. */
     StartBarrier(
             Address listenAddress, long seed, Collection<String> machineIds, Clock clock, Consumer<String> progress)
             throws IOException {
-        pendingMachines = new LinkedHashSet<>(machineIds);
+        this.machineIds = List.copyOf(machineIds);
         machineCount = machineIds.size();
         this.clock = clock;
         this.progress = progress;
@@ -71,8 +82,9 @@ final class StartBarrier implements AutoCloseable {
     }
 
     private void handlePoll(HttpExchange exchange) throws IOException {
+        Headers headers = exchange.getRequestHeaders();
         long wallMillis =
-                recordArrival(String.valueOf(exchange.getRequestHeaders().getFirst(MACHINE_HEADER)));
+                recordArrival(String.valueOf(headers.getFirst(ROUND_HEADER)), String.valueOf(headers.getFirst(MACHINE_HEADER)));
         exchange.sendResponseHeaders(200, Long.BYTES);
         try (DataOutputStream output = new DataOutputStream(exchange.getResponseBody())) {
             output.writeLong(wallMillis);
@@ -80,28 +92,29 @@ final class StartBarrier implements AutoCloseable {
     }
 
     /** Returns the start time, or 0 if {@code machineId} must poll again. */
-    synchronized long recordArrival(String machineId) {
+    synchronized long recordArrival(String roundName, String machineId) {
+        Round round = rounds.computeIfAbsent(roundName, unused -> new Round());
         long nowMillis = clock.getWallMillis();
-        if (pendingMachines.remove(machineId)) {
-            lastArrivalMillis = nowMillis;
+        if (round.pendingMachines.remove(machineId)) {
+            round.lastArrivalMillis = nowMillis;
         }
-        if (startWallMillis != 0) {
-            return startWallMillis;
+        if (round.startWallMillis != 0) {
+            return round.startWallMillis;
         }
-        if (pendingMachines.isEmpty()
-                || (pendingMachines.size() * MACHINES_PER_ABSENCE <= machineCount
-                        && nowMillis - lastArrivalMillis >= ARRIVAL_TIMEOUT.toMillis())) {
-            startWallMillis = nowMillis + LEAD_TIME.toMillis();
+        if (round.pendingMachines.isEmpty()
+                || (round.pendingMachines.size() * MACHINES_PER_ABSENCE <= machineCount
+                        && nowMillis - round.lastArrivalMillis >= ARRIVAL_TIMEOUT.toMillis())) {
+            round.startWallMillis = nowMillis + LEAD_TIME.toMillis();
         } else if (nowMillis - lastProgressMillis >= PROGRESS_INTERVAL_MILLIS) {
             lastProgressMillis = nowMillis;
-            progress.accept("Waiting for " + pendingMachines.size() + " of " + machineCount + " machines, such as "
-                    + pendingMachines.stream().limit(LISTED_MACHINE_COUNT).toList());
+            progress.accept("Waiting for " + round.pendingMachines.size() + " of " + machineCount + " machines, such as "
+                    + round.pendingMachines.stream().limit(LISTED_MACHINE_COUNT).toList());
         }
-        return startWallMillis;
+        return round.startWallMillis;
     }
 
     /** Reports {@code machineId} as ready and returns the start time. The barrier need not be listening yet. */
-    static long awaitStart(Address address, long seed, String machineId) throws IOException {
+    static long awaitStart(Address address, long seed, int roundNumber, String machineId) throws IOException {
         return Polling.waitForValue(
                 "the other machines at the start barrier " + address, TOTAL_TIMEOUT, POLL_INTERVAL, () -> {
                     URLConnection connection = URI.create("http://" + address + formatPath(seed))
@@ -110,6 +123,7 @@ final class StartBarrier implements AutoCloseable {
                     connection.setConnectTimeout(POLL_TIMEOUT_MILLIS);
                     connection.setReadTimeout(POLL_TIMEOUT_MILLIS);
                     connection.setRequestProperty(MACHINE_HEADER, machineId);
+                    connection.setRequestProperty(ROUND_HEADER, Integer.toString(roundNumber));
                     try (DataInputStream input = new DataInputStream(connection.getInputStream())) {
                         return Optional.of(input.readLong()).filter(wallMillis -> wallMillis != 0);
                     } catch (IOException notListening) {

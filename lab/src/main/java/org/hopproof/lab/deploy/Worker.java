@@ -121,25 +121,15 @@ public final class Worker implements Cluster {
 
     /** Returns null unless this machine serves the barrier. */
     private @Nullable StartBarrier openBarrier() throws IOException {
-        String replicaName = ProcessKind.LOG.formatName(0);
-        if (startWallMillis != 0 || !deployment.getProcessNames(machineId).contains(replicaName)) {
-            return null;
-        }
-        ReplicaConfig replica = ReplicaConfig.load(
-                new ProcessDirectory(lab.getDirectory().resolve(replicaName)).getConfigFile(ProcessKind.LOG));
-        return new StartBarrier(
-                new Address(replica.listen().host(), options.barrierPort()),
-                seed,
-                deployment.processNames().keySet(),
-                Clock.SYSTEM,
-                options.progress());
+        return startWallMillis != 0
+                ? null
+                : deployment.openBarrier(machineId, lab, options.barrierPort(), seed, options.progress());
     }
 
     private long awaitStartWallMillis() throws IOException {
         if (startWallMillis == 0) {
             options.progress().accept("Prepared at " + Instant.now());
-            Address address = new Address(deployment.layout().replicas().get(0).host(), options.barrierPort());
-            startWallMillis = StartBarrier.awaitStart(address, seed, machineId);
+            startWallMillis = StartBarrier.awaitStart(deployment.getBarrierAddress(options.barrierPort()), seed, 0, machineId);
             options.progress().accept("Starting at " + Instant.ofEpochMilli(startWallMillis));
         }
         return startWallMillis;

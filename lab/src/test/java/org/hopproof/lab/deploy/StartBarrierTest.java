@@ -25,13 +25,13 @@ class StartBarrierTest {
             try (StartBarrier barrier = createBarrier(address)) {
                 MACHINES.subList(1, 20)
                         .forEach(machine ->
-                                assertThat(barrier.recordArrival(machine)).isZero());
-                assertThat(barrier.recordArrival("unlisted")).isZero();
+                                assertThat(barrier.recordArrival("0", machine)).isZero());
+                assertThat(barrier.recordArrival("0", "unlisted")).isZero();
                 long expectedMillis = wallMillis.get() + StartBarrier.LEAD_TIME.toMillis();
 
-                assertThat(StartBarrier.awaitStart(address, SEED, "m0")).isEqualTo(expectedMillis);
+                assertThat(StartBarrier.awaitStart(address, SEED, 0, "m0")).isEqualTo(expectedMillis);
                 wallMillis.addAndGet(60_000);
-                assertThat(StartBarrier.awaitStart(address, SEED, "m1")).isEqualTo(expectedMillis);
+                assertThat(StartBarrier.awaitStart(address, SEED, 0, "m1")).isEqualTo(expectedMillis);
             }
         }
     }
@@ -39,13 +39,13 @@ class StartBarrierTest {
     @Test
     void runStartsWithoutOneMachineInTwentyButNotWithoutTwo() throws IOException {
         try (StartBarrier barrier = createBarrier(new Address("127.0.0.1", 0))) {
-            MACHINES.subList(2, 20).forEach(barrier::recordArrival);
+            MACHINES.subList(2, 20).forEach(machine -> barrier.recordArrival("0", machine));
             wallMillis.addAndGet(StartBarrier.ARRIVAL_TIMEOUT.toMillis());
-            assertThat(barrier.recordArrival("m2")).isZero();
-            assertThat(barrier.recordArrival("m1")).isZero();
+            assertThat(barrier.recordArrival("0", "m2")).isZero();
+            assertThat(barrier.recordArrival("0", "m1")).isZero();
 
             wallMillis.addAndGet(StartBarrier.ARRIVAL_TIMEOUT.toMillis());
-            assertThat(barrier.recordArrival("m2")).isEqualTo(wallMillis.get() + StartBarrier.LEAD_TIME.toMillis());
+            assertThat(barrier.recordArrival("0", "m2")).isEqualTo(wallMillis.get() + StartBarrier.LEAD_TIME.toMillis());
         }
     }
 

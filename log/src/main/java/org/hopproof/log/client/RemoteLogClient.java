@@ -63,6 +63,7 @@ public final class RemoteLogClient implements LogClient, RegisterClient {
     private final EventLoop eventLoop;
     private final KnownReplicas knownReplicas;
     private final ReplicaCaller caller;
+    private final DirectoryBuilder builder;
     private final SnapshotCheck snapshotCheck;
     private final TransactionBatcher batcher;
     private final RelayedReader relayedReader;
@@ -88,6 +89,7 @@ public final class RemoteLogClient implements LogClient, RegisterClient {
         }
         knownReplicas = new KnownReplicas(federation);
         this.identity = identity;
+        this.builder = builder;
         fingerprint = identity.getFingerprint();
         isTransportShared = sharedTransport != null;
         transport =
@@ -276,7 +278,7 @@ public final class RemoteLogClient implements LogClient, RegisterClient {
             caller.leaveReplica(server);
             return CompletableFuture.failedFuture(new ForkException(known.getHead(), update.ancestor()));
         }
-        Directory directory = update.applyTo(known);
+        Directory directory = builder.applyUpdate(known, update);
         boolean isReadable = response.reads().values().stream().noneMatch(RegisterRead.Unreadable.class::isInstance);
         return snapshotCheck
                 .checkDirectory(directory, server, update.snapshot().length > 0, knownReplicas.getReplicas())

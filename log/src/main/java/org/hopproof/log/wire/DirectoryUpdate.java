@@ -1,5 +1,7 @@
 package org.hopproof.log.wire;
 
+import java.util.ArrayList;
+import java.util.List;
 import io.netty.buffer.ByteBuf;
 import org.hopproof.core.BadInputException;
 import org.hopproof.log.directory.Block;
@@ -17,19 +19,13 @@ import org.hopproof.net.Binary;
  * @param deltas the concatenated {@link Block.Delta}s that lead to {@code head}; readers use a duplicate of the buffer
  */
 public record DirectoryUpdate(ChainHead ancestor, ChainHead head, byte[] snapshot, ByteBuf deltas) {
-    /** Returns the directory at {@code head}. The caller has checked that {@code known} is at {@code ancestor}. */
-    public Directory applyTo(Directory known) {
-        DirectoryEditor editor =
-                new DirectoryEditor(snapshot.length == 0 ? known : Binary.decode(snapshot, known::readSuccessor));
-        Binary.decode(deltas.duplicate(), input -> {
+    public List<Block.Delta> decodeDeltas() {
+        return Binary.decode(deltas.duplicate(), input -> {
+            List<Block.Delta> decoded = new ArrayList<>();
             while (input.isReadable()) {
-                editor.applyBlock(Block.Delta.readFrom(input));
+                decoded.add(Block.Delta.readFrom(input));
             }
-            return editor;
+            return decoded;
         });
-        if (!editor.getHead().equals(head)) {
-            throw new BadInputException("the blocks lead to " + editor.getHead() + ", not to the stated head " + head);
-        }
-        return editor.build();
     }
 }

@@ -1,5 +1,6 @@
 package org.hopproof.log.replica;
 
+import org.hopproof.log.head.DirectoryBuilder;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.microraft.model.log.LogEntry;
@@ -124,7 +125,7 @@ class ReplayTest {
 
         assertThat(response.ancestor()).isEqualTo(known.getHead());
         assertThat(response.snapshot()).isEmpty();
-        assertThat(response.applyTo(known).getHead())
+        assertThat(new DirectoryBuilder().applyUpdate(known, response).getHead())
                 .isEqualTo(feed.getDirectory().getHead());
     }
 

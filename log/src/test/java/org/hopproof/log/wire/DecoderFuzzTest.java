@@ -1,5 +1,6 @@
 package org.hopproof.log.wire;
 
+import org.hopproof.log.head.DirectoryBuilder;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.microraft.model.impl.DefaultRaftModelFactory;
@@ -158,7 +159,7 @@ class DecoderFuzzTest {
 
         fuzzDecoder(
                 ByteBufUtil.getBytes(response.toBuffer()),
-                input -> SyncResponse.readFrom(input).update().applyTo(admitted));
+                input -> new DirectoryBuilder().applyUpdate(admitted, SyncResponse.readFrom(input).update()));
         fuzzDecoder(Binary.encode(log.getDirectory()::writeTo), Directory::readFrom);
     }
 

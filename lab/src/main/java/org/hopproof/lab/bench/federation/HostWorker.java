@@ -61,19 +61,18 @@ public final class HostWorker {
     private final SigningKey federationKey;
     private final RemoteLogClient operator;
     private final List<SyncingHost> hosts;
-    private final LongAdder bytesFromRelays = new LongAdder();
-    private final LongAdder bytesFromReplicas = new LongAdder();
-    private final LongAdder directConnectionCount = new LongAdder();
+    private final TrafficCounter traffic;
     private Directory directory;
 
     private HostWorker(Assignment assignment) throws IOException {
         this.assignment = assignment;
         federationKey = SigningKey.load(Path.of(assignment.federationKeyFile));
         federation = Federation.load(Path.of(assignment.federationFile));
+        traffic = new TrafficCounter(federation);
         operator = RemoteLogClient.createForOperator(federation, federationKey, Environment.SYSTEM);
         Directory listing = operator.sync().join();
         directory = listing;
-        List<Transport> transports = Stream.generate(() -> new Transport("simulated-host", 1, this::countBytes))
+        List<Transport> transports = Stream.generate(() -> new Transport("simulated-host", 1, traffic))
                 .limit(WorkerProcesses.CORES_PER_WORKER)
                 .toList();
         hosts = IntStream.range(assignment.firstAsn, assignment.endAsn)
@@ -85,20 +84,6 @@ public final class HostWorker {
     public static void main(String[] arguments) {
         WorkerProcesses.serveRequests(
                 arguments[0], Assignment.class, Request.class, assignment -> new HostWorker(assignment)::runStep);
-    }
-
-    private void countBytes(Address target, ChannelPipeline pipeline) {
-        boolean isReplica = federation.replicas().stream()
-                .anyMatch(replica -> replica.address().equals(target));
-        directConnectionCount.add(isReplica ? 1 : 0);
-        LongAdder byteCount = isReplica ? bytesFromReplicas : bytesFromRelays;
-        pipeline.addFirst(new ChannelInboundHandlerAdapter() {
-            @Override
-            public void channelRead(ChannelHandlerContext context, Object message) {
-                byteCount.add(((ByteBuf) message).readableBytes());
-                context.fireChannelRead(message);
-            }
-        });
     }
 
     private SyncCounts runStep(Request request) {
@@ -226,9 +211,9 @@ public final class HostWorker {
                                 0,
                                 0,
                                 0,
-                                bytesFromRelays.sumThenReset(),
-                                bytesFromReplicas.sumThenReset(),
-                                directConnectionCount.sumThenReset()),
+                                traffic.bytesFromRelays.sumThenReset(),
+                                traffic.bytesFromReplicas.sumThenReset(),
+                                traffic.replicaConnectionCount.sumThenReset()),
                         SyncCounts::add);
     }
 }
