@@ -30,6 +30,10 @@ final class RelayChooser {
 
     private static final int CONNECTS_PER_BATCH = 32;
 
+    /** Where most relays are near, so few are enough. In a general start, all hosts would otherwise connect to all relays. */
+    private static final int FIRST_BATCH_SIZE = 4;
+
+
     /** Exceeds the 5 s after which glibc asks the next name server. */
     static final long RESOLVE_TIMEOUT_MILLIS = 8_000;
 
@@ -123,17 +127,18 @@ final class RelayChooser {
                     || System.nanoTime() - endNanos >= 0;
             measureConnects(getResolvedAddresses(lookups), transport)
                     .forEach((index, connectNanos) -> nanos.merge(index, connectNanos, Math::min));
-            IntStream nearIndexes = nanos.entrySet().stream()
-                    .filter(entry -> entry.getValue() <= NEAR_NANOS)
-                    .mapToInt(Map.Entry::getKey);
-            if (isLastRound
-                    || IntStream.concat(IntStream.of(kept), nearIndexes)
-                                    .distinct()
-                                    .count()
-                            >= HostRoute.MAX_RELAY_COUNT) {
+            if (isLastRound || hasNearRelays(nanos, kept)) {
                 return nanos;
             }
         }
+    }
+
+    /** Returns whether no further relay could rank before those that are kept or measured. */
+    private static boolean hasNearRelays(Map<Integer, Long> nanos, int[] kept) {
+        IntStream nearIndexes = nanos.entrySet().stream()
+                .filter(entry -> entry.getValue() <= NEAR_NANOS)
+                .mapToInt(Map.Entry::getKey);
+        return IntStream.concat(IntStream.of(kept), nearIndexes).distinct().count() >= HostRoute.MAX_RELAY_COUNT;
     }
 
     /** Returns the IP addresses that {@code lookups} have found so far, in their order. */
@@ -154,8 +159,9 @@ final class RelayChooser {
             throws InterruptedException {
         List<Integer> candidates = List.copyOf(addresses.keySet());
         Map<Integer, Long> nanos = new ConcurrentHashMap<>();
-        for (int start = 0; start < candidates.size(); start += CONNECTS_PER_BATCH) {
-            List<Integer> batch = candidates.subList(start, Math.min(candidates.size(), start + CONNECTS_PER_BATCH));
+        for (int start = 0, end; start < candidates.size() && !hasNearRelays(nanos, new int[0]); start = end) {
+            end = Math.min(candidates.size(), start == 0 ? FIRST_BATCH_SIZE : start + CONNECTS_PER_BATCH);
+            List<Integer> batch = candidates.subList(start, end);
             for (int round = 0; round < 2; round++) {
                 List<ChannelFuture> attempts = new ArrayList<>();
                 Semaphore completions = new Semaphore(0);

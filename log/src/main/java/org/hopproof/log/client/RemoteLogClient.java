@@ -1,5 +1,6 @@
 package org.hopproof.log.client;
 
+import org.hopproof.log.head.RedirectException;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.EventLoop;
 import java.nio.file.Path;
@@ -204,7 +205,10 @@ public final class RemoteLogClient implements LogClient, RegisterClient {
 
     @Override
     public CompletableFuture<TransactionOutcome> submit(Transaction transaction) {
-        return batcher.submitTransaction(transaction);
+        CompletableFuture<TransactionOutcome> outcome = batcher.submitTransaction(transaction);
+        return transaction.commands().isEmpty()
+                ? outcome.whenComplete((unused, failure) -> caller.recordPrivateWrite())
+                : outcome;
     }
 
     @Override
@@ -233,9 +237,6 @@ public final class RemoteLogClient implements LogClient, RegisterClient {
     }
 
     private CompletableFuture<SyncResult> sendSync(Directory known, SyncRequest request) {
-        if (!request.queries().isEmpty()) {
-            return syncDirectly(known, request, true);
-        }
         CompletableFuture<SyncResult> result = new CompletableFuture<>();
         caller.startOnEventLoop(
                 result,
@@ -251,6 +252,9 @@ public final class RemoteLogClient implements LogClient, RegisterClient {
 
     /** A snapshot from a replica is compared with the others at direct syncs. */
     private CompletableFuture<SyncResult> chooseRoute(Directory known, SyncRequest request) {
+        if (!request.queries().isEmpty()) {
+            return beginDirectly(known, request, true);
+        }
         boolean followsWrite = !request.isPeriodic() && caller.hasWrittenLately();
         boolean needsWitness =
                 snapshotCheck.isPending() && knownReplicas.getReplicas().size() > 1;
@@ -258,7 +262,7 @@ public final class RemoteLogClient implements LogClient, RegisterClient {
                 || HostRelays.find(known, fingerprint).relays().isEmpty()) {
             return relayedReader.sync(known, request);
         }
-        return syncDirectly(known, request, false)
+        return (needsWitness ? syncDirectly(known, request, false) : beginDirectly(known, request, false))
                 .exceptionallyComposeAsync(
                         failure -> snapshotCheck.isContradicted()
                                 ? CompletableFuture.failedFuture(failure)
@@ -266,9 +270,24 @@ public final class RemoteLogClient implements LogClient, RegisterClient {
                         eventLoop);
     }
 
+    /** A relay could date a private write by a read that follows it. */
+    private CompletableFuture<SyncResult> beginDirectly(Directory known, SyncRequest request, boolean isRetried) {
+        return caller.hasWrittenPrivatelyLately()
+                ? syncDirectly(known, request, isRetried)
+                : relayedReader.syncDirectly(known, request, isRetried);
+    }
+
     private CompletableFuture<SyncResult> syncDirectly(Directory known, SyncRequest sync, boolean isRetried) {
-        return caller.call(Method.SYNC, sync.toBytes(), SyncResponse::readFrom, isRetried)
-                .thenComposeAsync(response -> applyResponse(known, response.value(), response.server()), eventLoop);
+        return caller.call(Method.SYNC, sync.toBytes(), input -> input.readSlice(input.readableBytes()), isRetried)
+                .thenComposeAsync(
+                        response -> {
+                            byte[] redirect = SyncResponse.findRedirect(response.value());
+                            if (redirect.length == 0) {
+                                return applyResponse(known, Binary.decode(response.value(), SyncResponse::readFrom), response.server());
+                            }
+                            return CompletableFuture.failedFuture(new RedirectException(Binary.decode(redirect, HostRelays::readFrom)));
+                        },
+                        eventLoop);
     }
 
     private CompletableFuture<SyncResult> applyResponse(Directory known, SyncResponse response, HostRecord server) {
@@ -355,7 +374,7 @@ public final class RemoteLogClient implements LogClient, RegisterClient {
         }
 
         private RpcClient connectRelay(HostRecord relay) {
-            return new RpcClient(transport, identity, relay, null)
+            return new RpcClient(transport, identity, relay, caller.createHello(RelayMethod.HELLO))
                     .setIdleTimeout(RELAY_IDLE_TIMEOUT_MILLIS)
                     .setUntrustedServer(RelayMethod.SERVER_NAME, RelayMethod.MAX_RESPONSE_LENGTH);
         }

@@ -62,6 +62,7 @@ final class ReplicaCaller {
     private final Deque<Request<?>> waitingWrites = new ArrayDeque<>();
     private volatile List<Map.Entry<Integer, SigningKey>> signers;
     private volatile boolean isClosed;
+    private volatile long lastPrivateWriteNanos;
     private int signerCursor;
     private int concurrentCount;
     private long lastWriteNanos;
@@ -79,6 +80,7 @@ final class ReplicaCaller {
         this.clock = clock;
         eventLoop = transport.getNextEventLoop();
         lastWriteNanos = clock.getMonotonicNanos() - WRITE_SYNC_NANOS;
+        lastPrivateWriteNanos = lastWriteNanos;
     }
 
     void setSigners(List<Map.Entry<Integer, SigningKey>> newSigners) {
@@ -91,6 +93,15 @@ final class ReplicaCaller {
 
     boolean hasWrittenLately() {
         return clock.getMonotonicNanos() - lastWriteNanos < WRITE_SYNC_NANOS;
+    }
+
+    /** Follows a transaction without a command, whose time the log does not show. Thread-safe. */
+    void recordPrivateWrite() {
+        lastPrivateWriteNanos = clock.getMonotonicNanos();
+    }
+
+    boolean hasWrittenPrivatelyLately() {
+        return clock.getMonotonicNanos() - lastPrivateWriteNanos < WRITE_SYNC_NANOS;
     }
 
     /** Follows a direct sync whose result is usable. */
@@ -128,7 +139,11 @@ final class ReplicaCaller {
 
     /** Thread-safe. */
     RpcClient createConnection(Transport connectionTransport, HostRecord replica) {
-        return new RpcClient(connectionTransport, identity, replica, SessionGrant.createHello(this::signGrant));
+        return new RpcClient(connectionTransport, identity, replica, createHello(Method.HELLO));
+    }
+
+    RpcClient.Hello createHello(Enum<?> method) {
+        return SessionGrant.createHello(method, this::signGrant);
     }
 
     private SessionGrant signGrant() {

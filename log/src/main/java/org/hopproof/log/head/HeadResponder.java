@@ -34,19 +34,6 @@ public final class HeadResponder {
     static final int NEEDS_SNAPSHOT = -1;
 
     private static final int PREFIX_BUFFER_LENGTH = 512;
-    private static final HeadProto.Head NO_HEAD = Heads.encodeHead(new ChainHead(0, new byte[Sha256.LENGTH]));
-
-    /** It has the length of any other reply. */
-    private static final HeadProto.HeadReply DENIAL = HeadProto.HeadReply.newBuilder()
-            .setIsDenied(true)
-            .setAncestor(NO_HEAD)
-            .setHead(NO_HEAD)
-            .setDirectoryDigest(NO_HEAD.getHash())
-            .setIsConfirmed(false)
-            .setDeltaLength(0)
-            .setRowCount(0)
-            .setAreVotersPublished(false)
-            .build();
 
     private final HeadCipher cipher = new HeadCipher();
     private final ReadKeys keys;
@@ -63,7 +50,6 @@ public final class HeadResponder {
         this.history = history;
         Directory directory = view.state().directory();
         commonReply = HeadProto.HeadReply.newBuilder()
-                .setIsDenied(false)
                 .setHead(Heads.encodeHead(directory.getHead()))
                 .setDirectoryDigest(Messages.wrapBytes(view.directoryDigest()))
                 .setRowCount(directory.getSize() + directory.getHostCount() + directory.getRelayCount())
@@ -113,14 +99,12 @@ public final class HeadResponder {
         }
     }
 
-    /** Returns null if the history does not reach the host's height. */
+    /** Returns null if the history does not reach the host's height. An unbound host gets the head too, which its relay knows. */
     private HeadProto.@Nullable HeadReply createReply(Fingerprint host, HeadProto.HeadRequest request)
             throws IOException {
         Directory directory = view.state().directory();
         int hostIndex = directory.findHostIndex(host);
-        if (hostIndex < 0 || directory.getHostedCount(hostIndex) == 0) {
-            return DENIAL;
-        }
+        boolean isBound = hostIndex >= 0 && directory.getHostedCount(hostIndex) > 0;
         DirectoryUpdate update = view.findUpdate(request.getKnownHeight(), 1);
         ChainHead ancestor = update == null ? history.findHead(request.getKnownHeight()) : update.ancestor();
         if (ancestor == null) {
@@ -131,8 +115,9 @@ public final class HeadResponder {
                 host,
                 CiphertextHash.fromBytes(request.getRegisterDigest().toByteArray()));
         return commonReply.toBuilder()
+                .setIsDenied(!isBound)
                 .setAncestor(Heads.encodeHead(ancestor))
-                .setIsConfirmed(isDigestEqual || !request.getAsksAboutRegisters())
+                .setIsConfirmed(isBound && (isDigestEqual || !request.getAsksAboutRegisters()))
                 .setDeltaLength(
                         update == null ? NEEDS_SNAPSHOT : update.deltas().readableBytes())
                 .build();

@@ -1,5 +1,9 @@
 package org.hopproof.log.head;
 
+import java.util.stream.IntStream;
+import java.util.Random;
+import java.util.Collections;
+import java.util.ArrayList;
 import io.netty.buffer.ByteBuf;
 import java.util.Arrays;
 import java.util.List;
@@ -24,13 +28,32 @@ public record HostRelays(List<HostRecord> relays, int hostCount) {
         HostRoute route =
                 hostIndex < 0 || directory.getHostedCount(hostIndex) == 0 ? null : directory.findHostRoute(hostIndex);
         return new HostRelays(
-                Arrays.stream(route == null ? new int[0] : route.relayIndexes())
-                        .mapToObj(directory::findRelay)
-                        .filter(Objects::nonNull)
-                        .filter(RelayRecord::isShared)
-                        .map(relay -> new HostRecord(relay.address(), relay.fingerprint()))
-                        .toList(),
+listShared(directory, Arrays.stream(route == null ? new int[0] : route.relayIndexes())),
                 directory.getHostCount());
+    }
+
+    /**
+     * Returns the relays from which {@code host} can fetch blocks, which are none only if no relay is shared. A host without a
+     * route gets two that depend on its key. It may be one of a general start, so all members count as hosts.
+     */
+    public static HostRelays findForRedirect(Directory directory, Fingerprint host) {
+        List<HostRecord> relays = find(directory, host).relays();
+        if (relays.isEmpty()) {
+            relays = new ArrayList<>(listShared(directory, IntStream.range(0, directory.getRelayCount())));
+            Collections.shuffle(relays, new Random(Arrays.hashCode(host.toBytes())));
+        }
+        return new HostRelays(
+                relays.stream().limit(HostRoute.MAX_RELAY_COUNT).toList(),
+                Math.max(directory.getHostCount(), directory.getMemberCount()));
+    }
+
+    private static List<HostRecord> listShared(Directory directory, IntStream relayIndexes) {
+        return relayIndexes
+                .mapToObj(directory::findRelay)
+                .filter(Objects::nonNull)
+                .filter(RelayRecord::isShared)
+                .map(relay -> new HostRecord(relay.address(), relay.fingerprint()))
+                .toList();
     }
 
     public byte[] toBytes() {

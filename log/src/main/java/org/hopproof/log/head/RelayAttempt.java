@@ -42,8 +42,8 @@ final class RelayAttempt {
     /** A majority of the replicas have said that the host's head is not in their chain. */
     record Fork(ChainHead ancestor) implements Outcome {}
 
-    /** A replica has said that the host is not bound. */
-    record Denial() implements Outcome {}
+    /** A replica has said that the host is not bound. {@code directory} is that of its head. */
+    record Denial(Directory directory) implements Outcome {}
 
     /** With {@code isOutage}, the relay has only reported that the replicas are unavailable or busy. */
     record Failure(String message, boolean isOutage) implements Outcome {}
@@ -159,9 +159,6 @@ final class RelayAttempt {
     }
 
     private Runnable handleReply(HostRecord replica, HeadProto.HeadReply reply, HeadProto.RelayedReply relayed) {
-        if (reply.getIsDenied()) {
-            return () -> listener.accept(new Denial());
-        }
         ChainHead ancestor = Heads.decodeHead(reply.getAncestor());
         if (!ancestor.equals(known.getHead())) {
             // One replica may lead alone from an old image of its machine, and the relay may choose to reach only that
@@ -244,6 +241,10 @@ final class RelayAttempt {
                 "its snapshot differs from the log's state at " + head);
         return () -> {
             reader.relayedHeight = head.height();
+            if (reply.getIsDenied()) {
+                listener.accept(new Denial(directory));
+                return;
+            }
             reader.ports.recordDirectory(directory, reply.getAreVotersPublished());
             listener.accept(new Success(new SyncResult(directory, reply.getIsConfirmed(), Map.of())));
         };

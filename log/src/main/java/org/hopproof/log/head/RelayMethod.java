@@ -9,7 +9,10 @@ public enum RelayMethod {
     /** A {@code BlockRequest}; the response is a {@code BlockPage}. */
     READ_BLOCKS,
     /** A {@code SnapshotRequest}; the response is a {@code SnapshotChunk}. */
-    READ_SNAPSHOT;
+    READ_SNAPSHOT,
+
+    /** A {@code SessionGrant}, which admits a member's host that the relay's directory does not yet bind. The response is empty. */
+    HELLO;
 
     /** The TLS server name by which a relay tells these connections from links. */
     public static final String SERVER_NAME = "log.hopproof.invalid";

@@ -1,5 +1,6 @@
 package org.hopproof.log.head;
 
+import java.util.concurrent.CompletionException;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -40,6 +41,11 @@ import org.slf4j.LoggerFactory;
  * probably hears the same, and their handshakes would delay the log's return. The first direct read then waits for a random
  * part of a window that grows with the federation. A host without a directory always waits, since it would fetch a whole snapshot
  * from a replica, and in a general start all relays are slow. Each failed direct read doubles the wait for the next, up to that window.
+ *
+ * A sync that somebody waits for also reads directly once it has taken HEDGE_MILLIS, and the first result counts.
+ *
+ * A sync may instead begin directly: to fetch registers, after a write, or for lack of a route. A busy replica then names relays, and
+ * the rounds run as for a host without a directory. If the result needs registers or a member's grant, a direct read from the new head follows.
  */
 /** A host's syncs through its relays. It has no thread or socket; all calls and all of its futures use the one thread of its {@link Ports}. */
 public final class RelayedReader {
@@ -54,7 +60,7 @@ public final class RelayedReader {
         /** Asks a replica directly for the result of {@link HostRelays#find}. */
         CompletableFuture<HostRelays> fetchRelays();
 
-        /** Without {@code isRetried}, it asks each replica at most once. */
+        /** Without {@code isRetried}, it asks each replica at most once. It may fail with a {@link RedirectException}. */
         CompletableFuture<SyncResult> syncDirectly(Directory known, SyncRequest request, boolean isRetried);
 
         List<HostRecord> getReplicas();
@@ -68,6 +74,7 @@ public final class RelayedReader {
 
     private static final Logger LOGGER = LoggerFactory.getLogger(RelayedReader.class);
     private static final long TIMEOUT_MILLIS = 6000;
+    private static final long HEDGE_MILLIS = 1000;
     private static final long MAX_RELAY_BACKOFF_MILLIS = 30_000;
 
     /** All hosts together then open about 500 connections a second to each replica, which take one of its cores. */
@@ -101,6 +108,9 @@ public final class RelayedReader {
     /** The relay of the last successful read. It is tried first, so a relay that fails slowly delays only one sync. */
     private @Nullable HostRecord lastRelay;
 
+    /** The result of the first snapshot, until the caller has a directory. A later step of its first sync may fail. */
+    private @Nullable Directory firstDirectory;
+
     /** When a direct read is due in the present outage. */
     private long outageDueMillis = NO_OUTAGE;
 
@@ -116,12 +126,38 @@ public final class RelayedReader {
 
     /** Reads the log linearizably. {@code request} must have no queries. A host without a shared relay reads directly. */
     public CompletableFuture<SyncResult> sync(Directory known, SyncRequest request) {
+        Directory fetched = firstDirectory;
+        if (known.getHeight() > 0) {
+            firstDirectory = null;
+        } else if (fetched != null) {
+            return syncFrom(fetched, request.withHeight(fetched.getHeight())).exceptionallyCompose(failure -> {
+                if (!ForkException.isCauseOf(failure)) {
+                    return CompletableFuture.failedFuture(failure);
+                }
+                firstDirectory = null;
+                return syncFrom(known, request);
+            });
+        }
+        return syncFrom(known, request);
+    }
+
+    private CompletableFuture<SyncResult> syncFrom(Directory known, SyncRequest request) {
         return (known.getHeight() == 0
                         ? ports.fetchRelays()
                         : CompletableFuture.completedFuture(HostRelays.find(known, self)))
                 .thenCompose(found -> found.relays().isEmpty()
-                        ? ports.syncDirectly(known, request, true)
-                        : new Sync(known, request, found).start());
+                        ? syncDirectly(known, request, true)
+                        : new Sync(known, request, found, known.getHeight() == 0).start());
+    }
+
+    /** Reads at a replica, and gets the missing blocks from a relay if the replica asks for that. */
+    public CompletableFuture<SyncResult> syncDirectly(Directory known, SyncRequest request, boolean isRetried) {
+        return ports.syncDirectly(known, request.withRedirect(), isRetried).exceptionallyCompose(failure -> {
+            Throwable cause = failure instanceof CompletionException ? failure.getCause() : failure;
+            return cause instanceof RedirectException redirect
+                    ? new Sync(known, request, redirect.relays, true).start()
+                    : CompletableFuture.failedFuture(failure);
+        });
     }
 
     ReadKeys createOwnKeys() {
@@ -143,13 +179,18 @@ public final class RelayedReader {
         private final SyncRequest request;
         private final List<HostRecord> relays;
         private final int hostCount;
+
+        /** Whether a direct read would cost a replica more than it can give to all hosts. */
+        private final boolean isCostly;
+
         private final Deque<Runnable> steps = new ArrayDeque<>();
         private int roundCount;
         private long roundStartMillis;
         private int outageReportCount;
         private String lastFailure = "";
 
-        Sync(Directory known, SyncRequest request, HostRelays found) {
+        Sync(Directory known, SyncRequest request, HostRelays found, boolean isCostly) {
+            this.isCostly = isCostly;
             hostCount = found.hostCount();
             this.known = known;
             this.request = request;
@@ -159,8 +200,19 @@ public final class RelayedReader {
 
         CompletableFuture<SyncResult> start() {
             relayBackoffs.keySet().retainAll(relays);
+            if (!request.isPeriodic() && !isCostly) {
+                Runnable cancelHedge = ports.scheduleTask(HEDGE_MILLIS, this::hedgeDirectly);
+                result.whenComplete((synced, failure) -> cancelHedge.run());
+            }
             startRound();
             return result;
+        }
+
+        /** The rounds go on, and report any failure. */
+        private void hedgeDirectly() {
+            if (outageReportCount == 0) {
+                ports.syncDirectly(known, request.withRedirect(), false).thenAccept(this::completeSync);
+            }
         }
 
         private void startRound() {
@@ -179,6 +231,9 @@ public final class RelayedReader {
         }
 
         private void runNextStep() {
+            if (result.isDone()) {
+                return;
+            }
             if (!steps.isEmpty()) {
                 steps.remove().run();
             } else if (getNowMillis() - startMillis >= TIMEOUT_MILLIS) {
@@ -196,15 +251,18 @@ public final class RelayedReader {
 
         private void handleOutcome(HostRecord relay, RelayAttempt.Outcome outcome) {
             if (outcome instanceof RelayAttempt.Success success) {
-                getBackoff(relay).recordSuccess();
-                lastRelay = relay;
-                outageDueMillis = NO_OUTAGE;
-                completeSync(success.result());
+                recordSuccess(relay, success.result().directory());
+                if (request.queries().isEmpty()) {
+                    completeSync(success.result());
+                } else {
+                    finishDirectly(success.result().directory());
+                }
             } else if (outcome instanceof RelayAttempt.Fork fork) {
                 result.completeExceptionally(new ForkException(known.getHead(), fork.ancestor()));
-            } else if (outcome instanceof RelayAttempt.Denial) {
+            } else if (outcome instanceof RelayAttempt.Denial denial) {
                 // A member's grant may still admit this host.
-                tryDirectly();
+                recordSuccess(relay, denial.directory());
+                finishDirectly(denial.directory());
             } else if (outcome instanceof RelayAttempt.Failure failure) {
                 lastFailure = "relay " + relay.address() + ": " + failure.message();
                 if (failure.isOutage()) {
@@ -219,6 +277,23 @@ public final class RelayedReader {
                 }
                 runNextStep();
             }
+        }
+
+        private void recordSuccess(HostRecord relay, Directory reached) {
+            firstDirectory = known.getHeight() == 0 ? reached : firstDirectory;
+            getBackoff(relay).recordSuccess();
+            lastRelay = relay;
+            outageDueMillis = NO_OUTAGE;
+        }
+
+        private void finishDirectly(Directory reached) {
+            ports.syncDirectly(reached, request.withHeight(reached.getHeight()), true).whenComplete((synced, failure) -> {
+                if (failure == null) {
+                    completeSync(synced);
+                } else {
+                    result.completeExceptionally(failure);
+                }
+            });
         }
 
         private void blameRelay(HostRecord relay) {
@@ -240,25 +315,20 @@ public final class RelayedReader {
 
         private void tryDirectlyIfDue() {
             long nowMillis = getNowMillis();
-            boolean isCold = known.getHeight() == 0;
-            boolean isOutage = isCold || outageReportCount == relays.size();
+            boolean isOutage = isCostly || outageReportCount == relays.size();
             if (isOutage && outageDueMillis == NO_OUTAGE) {
                 long windowMillis = getDirectWindowMillis();
                 long delayMillis = random.nextLong(windowMillis);
                 outageDueMillis = nowMillis
-                        + (isCold
+                        + (isCostly
                                 ? (windowMillis + delayMillis) / 4
                                 : Math.min(windowMillis, ELECTION_MILLIS) + delayMillis);
             }
             if (directBackoff.isDue(nowMillis) && (!isOutage || nowMillis >= outageDueMillis)) {
-                tryDirectly();
+                ports.syncDirectly(known, request, false).whenComplete(this::handleDirectResult);
             } else {
                 runNextStep();
             }
-        }
-
-        private void tryDirectly() {
-            ports.syncDirectly(known, request, false).whenComplete(this::handleDirectResult);
         }
 
         private void handleDirectResult(@Nullable SyncResult synced, @Nullable Throwable failure) {

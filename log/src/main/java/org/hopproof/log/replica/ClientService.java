@@ -1,5 +1,7 @@
 package org.hopproof.log.replica;
 
+import org.jspecify.annotations.Nullable;
+import org.hopproof.log.head.HostRelays;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.io.IOException;
@@ -42,6 +44,7 @@ final class ClientService {
     private final DirectoryFeed feed;
     private final CiphertextStore ciphertexts;
     private final ReadBarrier barrier;
+    private final UpdateBudget updateBudget;
     private final Executor ciphertextReader;
     private final LongAdder sessionCount = new LongAdder();
     private final LongAdder servedSyncCount = new LongAdder();
@@ -58,6 +61,7 @@ final class ClientService {
         this.ciphertexts = ciphertexts;
         this.ciphertextReader = ciphertextReader;
         barrier = new ReadBarrier(consensus, feed, reader);
+        updateBudget = new UpdateBudget(clock);
         limits = new ClientLimits(clock);
     }
 
@@ -196,12 +200,25 @@ final class ClientService {
                 }));
     }
 
+    /** Returns null if this replica sends the update itself. A relay serves only bound hosts and holders of a member's grant. */
+    private @Nullable HostRelays findRedirect(Client client, DirectoryFeed.Read read) {
+        Directory directory = read.state().directory();
+        int length = read.update().snapshot().length + read.update().deltas().readableBytes();
+        boolean canUseRelays = (countHostedNetworks(client.key()) > 0 || client.grant().isFromMember(directory))
+                && directory.countSharedRelays() > 0;
+        return canUseRelays && !updateBudget.admitUpdate(length) ? HostRelays.findForRedirect(directory, client.key()) : null;
+    }
+
     private ByteBuf createResponse(Client client, SyncRequest request) {
         DirectoryFeed.Read read;
         try {
             read = feed.readChanges(request.knownHeight());
         } catch (IOException e) {
             throw new CompletionException(e);
+        }
+        HostRelays redirect = request.acceptsRedirect() ? findRedirect(client, read) : null;
+        if (redirect != null) {
+            return SyncResponse.encodeRedirect(redirect.toBytes());
         }
         CiphertextHash digest = request.registerDigest();
         LostRegisters lost = feed.lostRegisters;

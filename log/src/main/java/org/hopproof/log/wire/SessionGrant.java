@@ -47,7 +47,7 @@ public record SessionGrant(int asn, byte[] signer, byte[] signature) {
     }
 
     /** Returns the request that opens each connection with a new one of {@code grants}. */
-    public static RpcClient.Hello createHello(Supplier<SessionGrant> grants) {
-        return new RpcClient.Hello(Method.HELLO, () -> Binary.encode(grants.get()::writeTo));
+    public static RpcClient.Hello createHello(Enum<?> method, Supplier<SessionGrant> grants) {
+        return new RpcClient.Hello(method, () -> Binary.encode(grants.get()::writeTo));
     }
 }

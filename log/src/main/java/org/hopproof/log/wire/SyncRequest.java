@@ -12,11 +12,29 @@ import org.jspecify.annotations.Nullable;
  * @param registerDigest the XOR of the hashes that the client knows, or null if it asks about none by a digest
  * @param queries the registers to read, after the digest was not confirmed
  * @param isPeriodic whether the client would have sent it at this time without any write
+ * @param acceptsRedirect whether a busy replica may send the client to relays for the blocks that it lacks
  */
 public record SyncRequest(
-        long knownHeight, @Nullable CiphertextHash registerDigest, List<RegisterQuery> queries, boolean isPeriodic) {
+        long knownHeight,
+        @Nullable CiphertextHash registerDigest,
+        List<RegisterQuery> queries,
+        boolean isPeriodic,
+        boolean acceptsRedirect) {
+    public SyncRequest(
+            long knownHeight, @Nullable CiphertextHash registerDigest, List<RegisterQuery> queries, boolean isPeriodic) {
+        this(knownHeight, registerDigest, queries, isPeriodic, false);
+    }
+
     public SyncRequest(long knownHeight, @Nullable CiphertextHash registerDigest, List<RegisterQuery> queries) {
         this(knownHeight, registerDigest, queries, false);
+    }
+
+    public SyncRequest withRedirect() {
+        return new SyncRequest(knownHeight, registerDigest, queries, isPeriodic, true);
+    }
+
+    public SyncRequest withHeight(long height) {
+        return new SyncRequest(height, registerDigest, queries, isPeriodic, acceptsRedirect);
     }
 
     public byte[] toBytes() {
@@ -25,6 +43,7 @@ public record SyncRequest(
                 .setRegisterDigest(RegisterCodec.encodeHash(registerDigest))
                 .addAllQueries(queries.stream().map(RegisterCodec::encodeQuery).toList())
                 .setIsPeriodic(isPeriodic)
+.setAcceptsRedirect(acceptsRedirect)
                 .build()
                 .toByteArray();
     }
@@ -37,6 +56,7 @@ public record SyncRequest(
                 message.getQueriesList().stream()
                         .map(RegisterCodec::decodeQuery)
                         .toList(),
-                message.getIsPeriodic());
+                message.getIsPeriodic(),
+message.getAcceptsRedirect());
     }
 }

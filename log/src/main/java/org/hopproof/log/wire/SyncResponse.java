@@ -32,10 +32,27 @@ public record SyncResponse(DirectoryUpdate update, boolean isConfirmed, Map<Inte
                 update.deltas().duplicate());
     }
 
+    /** Returns the response that sends a client to relays. {@code relays} is an encoded {@code HostRelays}. */
+    public static ByteBuf encodeRedirect(byte[] relays) {
+        byte[] header = LogProto.SyncHeader.newBuilder()
+                .setRedirect(Messages.wrapBytes(relays))
+                .build()
+                .toByteArray();
+        return Unpooled.wrappedBuffer(Binary.encode(output -> Binary.writeBytes(output, header)));
+    }
+
+    /** Returns the argument of {@link #encodeRedirect}, or nothing for any other response. It consumes no input. */
+    public static byte[] findRedirect(ByteBuf input) {
+        return readHeader(input.duplicate()).getRedirect().toByteArray();
+    }
+
+    private static LogProto.SyncHeader readHeader(ByteBuf input) {
+        return Messages.parseMessage(LogProto.SyncHeader.parser(), input.readSlice(Binary.readCount(input)));
+    }
+
     /** The result refers to the memory of {@code input}. */
     public static SyncResponse readFrom(ByteBuf input) {
-        LogProto.SyncHeader header =
-                Messages.parseMessage(LogProto.SyncHeader.parser(), input.readSlice(Binary.readCount(input)));
+        LogProto.SyncHeader header = readHeader(input);
         Map<Integer, RegisterRead> reads = new HashMap<>();
         header.getReadsList().forEach(read -> reads.put(read.getAsn(), RegisterCodec.decodeRead(read)));
         DirectoryUpdate update = new DirectoryUpdate(

@@ -76,7 +76,7 @@ class ClientServiceTest {
                 transport,
                 identity,
                 group.records.get(0),
-                grant == null ? null : SessionGrant.createHello(() -> grant));
+                grant == null ? null : SessionGrant.createHello(Method.HELLO, () -> grant));
     }
 
     private SessionGrant createGrant() {

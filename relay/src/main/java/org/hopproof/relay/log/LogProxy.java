@@ -1,5 +1,8 @@
 package org.hopproof.relay.log;
 
+import org.jspecify.annotations.Nullable;
+import org.hopproof.net.Binary;
+import org.hopproof.log.wire.SessionGrant;
 import com.google.protobuf.ByteString;
 import java.util.HashMap;
 import java.util.List;
@@ -19,7 +22,7 @@ import org.hopproof.net.RateLimiter;
 import org.hopproof.net.rpc.RpcException;
 
 /**
- * Serves the {@link RelayMethod}s to bound hosts. A replica that cannot be asked now gives {@code NOT_FOUND}, so that the host
+ * Serves the {@link RelayMethod}s to members' hosts. A replica that cannot be asked now gives {@code NOT_FOUND}, so that the host
  * names another. All calls and all futures use the one thread of its {@link Ports}.
  */
 public final class LogProxy {
@@ -62,39 +65,53 @@ public final class LogProxy {
         snapshots = new SnapshotServer(ports, blocks, clock);
     }
 
-    /** Returns -1 unless {@code host} is bound. */
-    int findHostIndex(Fingerprint host) {
+    /**
+     * Returns the number under which the limits count {@code host}: its index if it is bound, or one for all unbound hosts of the
+     * member that has signed {@code grant}. Returns -1 if it is neither.
+     */
+    int findAccount(Fingerprint host, @Nullable SessionGrant grant) {
         Directory directory = ports.getDirectory();
         int hostIndex = directory.findHostIndex(host);
-        return hostIndex >= 0 && directory.getHostedCount(hostIndex) > 0 ? hostIndex : -1;
+        if (hostIndex >= 0 && directory.getHostedCount(hostIndex) > 0) {
+            return hostIndex;
+        }
+        return grant != null && grant.isFromMember(directory) ? Directory.MAX_HOST_COUNT + directory.findIndex(grant.asn()) : -1;
     }
 
-    /** {@code host} is the key that the caller has proven. */
-    public CompletableFuture<byte[]> handleRequest(Fingerprint host, RelayMethod method, byte[] payload)
+    /** Returns the grant of a {@link RelayMethod#HELLO}, or null if {@code host} needs none or the signature is invalid. */
+    @Nullable
+    SessionGrant verifyGrant(Fingerprint host, byte[] payload) {
+        SessionGrant grant = Binary.decode(payload, SessionGrant::readFrom);
+        return findAccount(host, null) < 0 && grant.hasValidSignature(ports.getDirectory().getFederation(), host) ? grant : null;
+    }
+
+    /** {@code host} is the key that the caller has proven, and {@code grant} is from {@link #verifyGrant}. */
+    public CompletableFuture<byte[]> handleRequest(Fingerprint host, @Nullable SessionGrant grant, RelayMethod method, byte[] payload)
             throws RpcException {
-        int hostIndex = findHostIndex(host);
-        if (hostIndex < 0) {
+        int account = findAccount(host, grant);
+        if (account < 0) {
             throw new RpcException(RpcException.Code.DENIED, "its directory does not bind the host " + host);
         }
         if (payload.length > MAX_REQUEST_LENGTH) {
             throw new BadInputException("a request of " + payload.length + " bytes exceeds " + MAX_REQUEST_LENGTH);
         }
         if (method != RelayMethod.READ_SNAPSHOT) {
-            if (hostLimits.isExhausted(hostIndex)) {
+            if (hostLimits.isExhausted(account)) {
                 throw new RpcException(RpcException.Code.OVERLOADED, "this host exceeds the relay's limit on reads");
             }
-            hostLimits.takeTokens(hostIndex, method == RelayMethod.FETCH_KEY ? TOKENS_PER_KEY : 1);
+            hostLimits.takeTokens(account, method == RelayMethod.FETCH_KEY ? TOKENS_PER_KEY : 1);
         }
         return switch (method) {
+            case HELLO -> CompletableFuture.completedFuture(new byte[0]);
             case FETCH_KEY -> {
                 var request = Messages.parseMessage(HeadProto.KeyRequest.parser(), payload);
                 yield getQueue(request.getReplica())
                         .fetchKey(request.getHostPublicKey().toByteArray());
             }
-            case READ_HEAD -> readHead(host, hostIndex, Messages.parseMessage(HeadProto.RelayedRead.parser(), payload));
-            case READ_BLOCKS -> readBlocks(hostIndex, Messages.parseMessage(HeadProto.BlockRequest.parser(), payload));
+            case READ_HEAD -> readHead(host, account, Messages.parseMessage(HeadProto.RelayedRead.parser(), payload));
+            case READ_BLOCKS -> readBlocks(account, Messages.parseMessage(HeadProto.BlockRequest.parser(), payload));
             case READ_SNAPSHOT ->
-                snapshots.readChunk(hostIndex, Messages.parseMessage(HeadProto.SnapshotRequest.parser(), payload));
+                snapshots.readChunk(account, Messages.parseMessage(HeadProto.SnapshotRequest.parser(), payload));
         };
     }
 
@@ -109,7 +126,7 @@ public final class LogProxy {
         throw new RpcException(RpcException.Code.NOT_FOUND, "it does not know the replica " + fingerprint);
     }
 
-    private CompletableFuture<byte[]> readHead(Fingerprint host, int hostIndex, HeadProto.RelayedRead request)
+    private CompletableFuture<byte[]> readHead(Fingerprint host, int account, HeadProto.RelayedRead request)
             throws RpcException {
         HeadProto.HeadBatch.Read read = HeadProto.HeadBatch.Read.newBuilder()
                 .setHost(Messages.wrapBytes(host.toBytes()))
@@ -120,20 +137,20 @@ public final class LogProxy {
                     HeadProto.RelayedReply.newBuilder().setSealedReply(reply.sealedReply());
             HeadProto.BlockPage page = blocks.findPage(request.getBlockHeight(), reply.height());
             if (page != null) {
-                hostLimits.takeTokens(hostIndex, page.getDeltas().size() / BYTES_PER_TOKEN);
+                hostLimits.takeTokens(account, page.getDeltas().size() / BYTES_PER_TOKEN);
                 relayed.setBlocks(page);
             }
             return relayed.build().toByteArray();
         });
     }
 
-    private CompletableFuture<byte[]> readBlocks(int hostIndex, HeadProto.BlockRequest request) throws RpcException {
+    private CompletableFuture<byte[]> readBlocks(int account, HeadProto.BlockRequest request) throws RpcException {
         HeadProto.BlockPage page = blocks.findPage(request.getStartHeight(), request.getEndHeight());
         if (page == null) {
             throw new RpcException(
                     RpcException.Code.NOT_FOUND, "it lacks the blocks after height " + request.getStartHeight());
         }
-        hostLimits.takeTokens(hostIndex, page.getDeltas().size() / BYTES_PER_TOKEN);
+        hostLimits.takeTokens(account, page.getDeltas().size() / BYTES_PER_TOKEN);
         return CompletableFuture.completedFuture(page.toByteArray());
     }
 }

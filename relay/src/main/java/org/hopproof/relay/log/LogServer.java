@@ -1,5 +1,7 @@
 package org.hopproof.relay.log;
 
+import org.jspecify.annotations.Nullable;
+import org.hopproof.log.wire.SessionGrant;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
@@ -46,7 +48,7 @@ public final class LogServer implements AutoCloseable {
     private final LogProxy proxy;
     private final Consumer<Channel> acceptor;
     private final Map<HostRecord, RpcClient> connectionsByReplica = new HashMap<>();
-    private final Map<Fingerprint, Integer> connectionCountsByHost = new ConcurrentHashMap<>();
+    private final Map<Integer, Integer> connectionCountsByAccount = new ConcurrentHashMap<>();
     private final AtomicInteger connectionCount = new AtomicInteger();
     private final LongAdder sentByteCount = new LongAdder();
 
@@ -132,17 +134,29 @@ public final class LogServer implements AutoCloseable {
 
     private final class HostSession implements RpcServer.Session<RelayMethod> {
         private final Fingerprint host;
-        private final boolean isWithinLimit;
+        private volatile @Nullable SessionGrant grant;
+
+        /** The account for which this connection counts; -1 until the directory or a grant admits it. */
+        private volatile int account = -1;
+
+        private volatile boolean isWithinLimit = true;
 
         HostSession(Fingerprint host) {
             this.host = host;
-            isWithinLimit = connectionCountsByHost.merge(host, 1, Integer::sum) <= MAX_CONNECTIONS_PER_HOST;
             connectionCount.incrementAndGet();
+            countConnection();
+        }
+
+        private void countConnection() {
+            if (account < 0) {
+                account = proxy.findAccount(host, grant);
+                isWithinLimit = account < 0 || connectionCountsByAccount.merge(account, 1, Integer::sum) <= MAX_CONNECTIONS_PER_HOST;
+            }
         }
 
         @Override
         public RpcServer.Access getAccess() {
-            return isWithinLimit && proxy.findHostIndex(host) >= 0 ? RpcServer.Access.CLIENT : RpcServer.Access.NONE;
+            return isWithinLimit && account >= 0 && proxy.findAccount(host, grant) >= 0 ? RpcServer.Access.CLIENT : RpcServer.Access.NONE;
         }
 
         @Override
@@ -152,11 +166,15 @@ public final class LogServer implements AutoCloseable {
 
         @Override
         public CompletableFuture<ByteBuf> handleRequest(RelayMethod method, byte[] payload) throws IOException {
+            if (method == RelayMethod.HELLO && account < 0) {
+                grant = proxy.verifyGrant(host, payload);
+            }
+            countConnection();
             if (!isWithinLimit) {
                 throw new RpcException(
                         RpcException.Code.DENIED, "this host already has " + MAX_CONNECTIONS_PER_HOST + " connections");
             }
-            return proxy.handleRequest(host, method, payload).thenApply(response -> {
+            return proxy.handleRequest(host, grant, method, payload).thenApply(response -> {
                 sentByteCount.add(response.length);
                 return Unpooled.wrappedBuffer(response);
             });
@@ -165,7 +183,7 @@ public final class LogServer implements AutoCloseable {
         @Override
         public void closeSession() {
             connectionCount.decrementAndGet();
-            connectionCountsByHost.computeIfPresent(host, (unused, count) -> count == 1 ? null : count - 1);
+            connectionCountsByAccount.computeIfPresent(account, (unused, count) -> count == 1 ? null : count - 1);
         }
     }
 }

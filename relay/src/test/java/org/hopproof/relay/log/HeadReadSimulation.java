@@ -1,5 +1,7 @@
 package org.hopproof.relay.log;
 
+import org.hopproof.log.head.RedirectException;
+import java.util.HashMap;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -72,6 +74,7 @@ final class HeadReadSimulation {
     final List<Host> hosts = new ArrayList<>();
     final List<SimulatedRelay> relays = new ArrayList<>();
     final List<String> violations = new ArrayList<>();
+    final Map<Fingerprint, SessionGrant> grantsByHost = new HashMap<>();
     final Set<Integer> stoppedReplicas = new HashSet<>();
     final Set<Integer> requestLengths = new HashSet<>();
     final Set<Integer> replyLengths = new HashSet<>();
@@ -83,6 +86,13 @@ final class HeadReadSimulation {
     SimulatedLog loneReplicaLog;
 
     boolean canReadDirectly = true;
+    boolean arePollsPeriodic = true;
+
+    /** Whether the replicas send every host that accepts it to the relays. */
+    boolean areReplicasBusy;
+
+    /** The share of the other direct reads that fail. */
+    double directFailureShare;
 
     /** The replica that takes 10 s to fail each request, or -1. */
     int slowReplica = -1;
@@ -140,7 +150,7 @@ final class HeadReadSimulation {
                             if (failure == null) {
                                 result.complete(value);
                             } else {
-                                result.completeExceptionally(RpcException.from(failure));
+                                result.completeExceptionally(failure.getCause() instanceof RedirectException redirect ? redirect : RpcException.from(failure));
                             }
                         })));
         return result;
@@ -174,7 +184,7 @@ final class HeadReadSimulation {
             }
             Supplier<CompletableFuture<byte[]>> honest = () -> {
                 try {
-                    return proxy.handleRequest(host, method, payload);
+                    return proxy.handleRequest(host, grantsByHost.get(host), method, payload);
                 } catch (RpcException e) {
                     return CompletableFuture.failedFuture(e);
                 }
@@ -246,6 +256,11 @@ final class HeadReadSimulation {
         int relayedCount;
         int directCount;
         int snapshotChunkCount;
+
+        /** The snapshots that replicas have sent, and the longest sync. */
+        int directSnapshotCount;
+
+        long maxSyncMillis;
         int forkCount;
         int disconnectCount;
         long requestedHeight;
@@ -293,17 +308,18 @@ final class HeadReadSimulation {
             storedHash = transaction.computeHash();
         }
 
-        private void startSync() {
+        void startSync() {
             if (isRestartDue) {
                 isRestartDue = false;
                 resetState();
             }
             long startMillis = time.getWallMillis();
             int startStateIndex = log.states.size() - 1;
-            reader.sync(directory, new SyncRequest(directory.getHeight(), knownHash, List.of()))
+            reader.sync(directory, new SyncRequest(directory.getHeight(), knownHash, List.of(), arePollsPeriodic))
                     .thenAccept(result -> {
                         checkResult(result, log.states.subList(startStateIndex, log.states.size()));
                         maxAgeMillis = Math.max(maxAgeMillis, getAgeMillis());
+                        maxSyncMillis = Math.max(maxSyncMillis, time.getWallMillis() - startMillis);
                         freshMillis = startMillis;
                         directory = result.directory();
                         knownHash = storedHash == null ? knownHash : storedHash;
@@ -362,6 +378,13 @@ final class HeadReadSimulation {
                     return createTimeout();
                 }
                 LogState state = log.states.get(log.states.size() - 1);
+                if (areReplicasBusy && request.acceptsRedirect()) {
+                    return CompletableFuture.failedFuture(
+                            new RedirectException(HostRelays.findForRedirect(state.directory(), key)));
+                } else if (directFailureShare > 0 && random.nextDouble() < directFailureShare) {
+                    return createTimeout();
+                }
+                directSnapshotCount += known.getHeight() == 0 ? 1 : 0;
                 return CompletableFuture.completedFuture(new SyncResult(
                         state.directory(),
                         state.registers().getDigest(key).equals(request.registerDigest()),

@@ -1,5 +1,8 @@
 package org.hopproof.relay.log;
 
+import org.hopproof.log.wire.SessionGrant;
+import org.hopproof.log.directory.Directory;
+import org.hopproof.net.Fingerprint;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Arrays;
@@ -196,6 +199,63 @@ class HeadReadSimulationTest {
         // The run has had equal and differing digests, snapshots and a denial.
         assertThat(simulation.requestLengths).hasSize(1);
         assertThat(simulation.replyLengths).hasSize(1);
+    }
+
+    private static HeadReadSimulation startUnboundHosts(long seed) {
+        HeadReadSimulation simulation = new HeadReadSimulation(seed);
+        simulation.areReplicasBusy = true;
+        for (int asn = 1; asn <= 12; asn++) {
+            Fingerprint key = simulation.hosts.get((asn - 1) % HeadReadSimulation.HOST_COUNT).key;
+            Directory directory = simulation.log.getDirectory();
+            simulation.log.appendCommands(List.of(Commands.unbindHost(directory, asn, simulation.keys, key)));
+            simulation.grantsByHost.put(
+                    key, SessionGrant.sign(directory.getFederation(), asn, simulation.keys.getSigner(), key));
+        }
+        simulation.hosts.forEach(HeadReadSimulation.Host::startSync);
+        return simulation;
+    }
+
+    @ParameterizedTest
+    @MethodSource("listSeeds")
+    void unboundHostGetsOneSnapshotFromARelayAlthoughDirectReadsFail(long seed) {
+        HeadReadSimulation simulation = startUnboundHosts(seed);
+        simulation.directFailureShare = 1;
+        simulation.time.runFor(MINUTE_MILLIS);
+        assertThat(simulation.hosts).allMatch(host -> host.directory.getHeight() == 0);
+        simulation.directFailureShare = 0;
+        simulation.time.runFor(MINUTE_MILLIS);
+
+        assertThat(simulation.violations).isEmpty();
+        assertThat(simulation.hosts).allSatisfy(host -> {
+            assertThat(host.getAgeMillis()).isLessThan(LogView.USABLE_MILLIS);
+            assertThat(host.snapshotChunkCount).isOne();
+            assertThat(host.directSnapshotCount).isZero();
+        });
+    }
+
+    @ParameterizedTest
+    @MethodSource("listSeeds")
+    void unboundHostAcceptsNoLieOfTheRelaysThatAReplicaNames(long seed) {
+        HeadReadSimulation simulation = startUnboundHosts(seed);
+        addLiar(simulation, 0, List.of(LyingRelay.Lie.values()), 0.3);
+        addLiar(simulation, 1, List.of(LyingRelay.Lie.values()), 0.3);
+        runWithRestarts(simulation, 10);
+
+        assertThat(simulation.violations).isEmpty();
+        assertThat(simulation.hosts).allMatch(host -> host.snapshotChunkCount > 0 && host.forkCount == 0);
+    }
+
+    @Test
+    void requestedSyncDoesNotWaitForTheTimeoutsOfPausedRelays() {
+        HeadReadSimulation simulation = startSimulation(8);
+        simulation.time.runFor(MINUTE_MILLIS);
+        simulation.arePollsPeriodic = false;
+        simulation.relays.forEach(relay -> relay.isStopped = true);
+        simulation.hosts.forEach(host -> host.maxSyncMillis = 0);
+        simulation.time.runFor(MINUTE_MILLIS);
+
+        assertFresh(simulation);
+        assertThat(simulation.hosts).allSatisfy(host -> assertThat(host.maxSyncMillis).isBetween(1L, 1500L));
     }
 
     @Test

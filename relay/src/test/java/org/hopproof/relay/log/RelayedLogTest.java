@@ -1,5 +1,12 @@
 package org.hopproof.relay.log;
 
+import org.hopproof.log.wire.SyncResponse;
+import org.hopproof.log.wire.SyncRequest;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.buffer.Unpooled;
+import io.netty.buffer.ByteBuf;
+import java.util.concurrent.atomic.AtomicLong;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -59,10 +66,11 @@ class RelayedLogTest {
 
     private final SigningKey federationKey = SigningKey.generate();
     private final NetworkKeys keys = NetworkKeys.generate();
-    private final Identity hostIdentity = Identity.generate();
+    private Identity hostIdentity = Identity.generate();
     private final Deque<AutoCloseable> resources = new ArrayDeque<>();
     private final Set<Channel> directChannels = ConcurrentHashMap.newKeySet();
     private final AtomicInteger relayConnectionCount = new AtomicInteger();
+    private final AtomicLong bytesFromRelay = new AtomicLong();
     private volatile boolean isLogReachable = true;
 
     @TempDir
@@ -70,6 +78,7 @@ class RelayedLogTest {
 
     private Federation federation;
     private ReplicaConfig replicaConfig;
+    private Environment replicaEnvironment = Environment.SYSTEM;
     private LogReplica replica;
     private RemoteLogClient operator;
     private HostRecord relayRecord;
@@ -121,7 +130,7 @@ class RelayedLogTest {
     }
 
     private void startReplica() throws IOException {
-        replica = LogReplica.start(replicaConfig, Environment.SYSTEM, root.resolve("run"));
+        replica = LogReplica.start(replicaConfig, replicaEnvironment, root.resolve("run"));
         Polling.waitUntil("the replica is ready", Duration.ofSeconds(60), replica::isReady, Boolean::booleanValue);
     }
 
@@ -153,6 +162,13 @@ class RelayedLogTest {
             Channel channel = pipeline.channel();
             if (target.equals(relayRecord.address())) {
                 relayConnectionCount.incrementAndGet();
+                pipeline.addFirst(new ChannelInboundHandlerAdapter() {
+                    @Override
+                    public void channelRead(ChannelHandlerContext context, Object message) {
+                        bytesFromRelay.addAndGet(((ByteBuf) message).readableBytes());
+                        context.fireChannelRead(message);
+                    }
+                });
             } else if (isLogReachable) {
                 directChannels.add(channel);
                 channel.closeFuture().addListener(closed -> directChannels.remove(channel));
@@ -262,6 +278,62 @@ class RelayedLogTest {
     }
 
     @Test
+    void busyReplicaSendsAnUnboundHostToARelayForItsDirectory() throws IOException {
+        listAsns(10, 50_000);
+        replica.close();
+        // The replica's limits never refill.
+        replicaEnvironment = new Environment(new StoppedClock(), Transport.Interceptor.NONE);
+        startReplica();
+        Directory current = readDirectory();
+        Polling.waitUntil(() -> relay.getDaemon().getMirror().getView().directory().getHeight() == current.getHeight());
+        Transport transport = registerResource(new Transport("test", 1, Transport.Interceptor.NONE));
+        RpcClient connection = connectHost().createConnection(transport, federation.replicas().get(0));
+        byte[] request = new SyncRequest(0, null, List.of()).withRedirect().toBytes();
+        Polling.waitUntil(() -> connection.call(Method.SYNC, request)
+                .handle((response, failure) -> failure == null && SyncResponse.findRedirect(Unpooled.wrappedBuffer(response)).length > 0)
+                .join());
+
+        hostIdentity = Identity.generate();
+        assertPollReturnsCurrentDirectory(connectHost(), Directory.createEmpty(federation));
+        assertThat(bytesFromRelay.get()).isGreaterThan(50_000L * Integer.BYTES);
+    }
+
+    private static final class StoppedClock implements Clock {
+        @Override
+        public long getMonotonicNanos() {
+            return 0;
+        }
+
+        @Override
+        public long getWallMillis() {
+            return System.currentTimeMillis();
+        }
+    }
+
+    @Test
+    void relayRefusesAGrantThatIsNotAMembersOrIsForAnotherKey() {
+        Transport transport = registerResource(new Transport("test", 1, Transport.Interceptor.NONE));
+        Identity stranger = Identity.generate();
+        for (SessionGrant grant : List.of(
+                SessionGrant.sign(federation, ASN, SigningKey.generate(), stranger.getFingerprint()),
+                SessionGrant.sign(federation, ASN, keys.getSigner(), hostIdentity.getFingerprint()))) {
+            RpcClient client = new RpcClient(transport, stranger, relayRecord, SessionGrant.createHello(RelayMethod.HELLO, () -> grant))
+                    .setUntrustedServer(RelayMethod.SERVER_NAME, RelayMethod.MAX_RESPONSE_LENGTH);
+            assertRefused(client);
+        }
+    }
+
+    private static void assertRefused(RpcClient client) {
+        Polling.waitUntil(
+                "the relay refuses the key",
+                Duration.ofSeconds(60),
+                () -> client.call(RelayMethod.READ_SNAPSHOT, new byte[0])
+                        .handle((response, failure) -> String.valueOf(failure))
+                        .join(),
+                message -> message.contains("does not bind the host"));
+    }
+
+    @Test
     void hostWithoutItsRelayReadsDirectly() {
         RemoteLogClient host = connectHost();
         Directory known = host.poll(Directory.createEmpty(federation)).join();
@@ -277,13 +349,7 @@ class RelayedLogTest {
                 .setUntrustedServer(RelayMethod.SERVER_NAME, RelayMethod.MAX_RESPONSE_LENGTH);
         RpcClient host =
                 connectHost().createConnection(transport, federation.replicas().get(0));
-        Polling.waitUntil(
-                "the relay refuses the key",
-                Duration.ofSeconds(60),
-                () -> stranger.call(RelayMethod.READ_SNAPSHOT, new byte[0])
-                        .handle((response, failure) -> String.valueOf(failure))
-                        .join(),
-                message -> message.contains("does not bind the host"));
+        assertRefused(stranger);
         assertThatThrownBy(() -> host.call(Method.READ_HEADS, new byte[0]).join())
                 .hasMessageContaining("only a shared relay");
     }

@@ -330,7 +330,7 @@ public final class FederationRun {
         figures.addCount(Sum.UPDATES, report.getResultCount());
         figures.addCount(Sum.TIMELY_UPDATES, report.getDecidedInTimeCount());
         for (Reason reason : Reason.values()) {
-            if (reason != Reason.NONE && report.getCount(reason) > 0) {
+            if (reason != Reason.NONE && reason != Reason.ROUTE_LEAK && report.getCount(reason) > 0) {
                 figures.addWarning("router: " + Labels.format(reason), report.getCount(reason));
             }
         }

@@ -181,14 +181,15 @@ final class LightHost {
     }
 
     /** Commits an epoch with the same policy. That costs what any change does, and leaves the oracle's verdicts as they are. */
-    void submitChange(long dueNanos) {
-        provers.getProvers().get(0).submitChange(PolicyChanges.requestEpoch()).whenComplete((receipt, failure) -> {
+    CompletableFuture<?> submitChange(long dueNanos) {
+        return provers.getProvers().get(0).submitChange(PolicyChanges.requestEpoch()).handle((receipt, failure) -> {
             if (failure == null) {
                 context.figures.addSample(Sample.CHANGE, TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - dueNanos));
             } else {
                 context.figures.addCount(Sum.FAILED_CHANGES, 1);
                 context.figures.addWarning(WarningReader.normalizeText("a change failed: " + failure.getMessage()), 1);
             }
+            return receipt;
         });
     }
 

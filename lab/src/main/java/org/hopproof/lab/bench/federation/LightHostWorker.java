@@ -241,7 +241,7 @@ public final class LightHostWorker {
                 dueNanos - endNanos < 0;
                 dueNanos += (long) (random.nextExponential() * meanGapNanos)) {
             sleepUntil(dueNanos);
-            hosts.get(random.nextInt(hosts.size())).submitChange(dueNanos);
+            pendingTasks.add(hosts.get(random.nextInt(hosts.size())).submitChange(dueNanos));
         }
         sleepUntil(endNanos);
     }
