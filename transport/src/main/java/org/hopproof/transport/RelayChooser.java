@@ -33,7 +33,6 @@ final class RelayChooser {
     /** Where most relays are near, so few are enough. In a general start, all hosts would otherwise connect to all relays. */
     private static final int FIRST_BATCH_SIZE = 4;
 
-
     /** Exceeds the 5 s after which glibc asks the next name server. */
     static final long RESOLVE_TIMEOUT_MILLIS = 8_000;
 

@@ -20,7 +20,10 @@ final class FederationBenchCommand implements Callable<Integer> {
     @Option(names = "--hosts", paramLabel = "N", description = "Hosts of one network each (default: 2000).")
     private int hostCount = 2000;
 
-    @Option(names = "--nodes", paramLabel = "N", description = "Those that are complete nodes with routers (default: 3).")
+    @Option(
+            names = "--nodes",
+            paramLabel = "N",
+            description = "Those that are complete nodes with routers (default: 3).")
     private int nodeCount = 3;
 
     @Option(names = "--relays", paramLabel = "R", description = "Relay processes, at least 2 (default: 4).")

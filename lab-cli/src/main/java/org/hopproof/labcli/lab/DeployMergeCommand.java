@@ -1,7 +1,5 @@
 package org.hopproof.labcli.lab;
 
-import org.hopproof.lab.deploy.FederationWorker;
-import org.hopproof.lab.bench.federation.FederationReport;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -11,7 +9,9 @@ import java.util.List;
 import java.util.concurrent.Callable;
 import org.hopproof.core.BadInputException;
 import org.hopproof.lab.bench.ReportFormat;
+import org.hopproof.lab.bench.federation.FederationReport;
 import org.hopproof.lab.deploy.Deployment;
+import org.hopproof.lab.deploy.FederationWorker;
 import org.hopproof.lab.deploy.MergedRun;
 import org.hopproof.lab.deploy.WorkerReport;
 import org.hopproof.net.Json;
@@ -35,7 +35,10 @@ final class DeployMergeCommand implements Callable<Integer> {
     @Mixin
     private DeployCommand.CommonOptions common;
 
-    @Parameters(arity = "1..*", paramLabel = "REPORT", description = "The files that 'deploy bench' or 'deploy federation' wrote.")
+    @Parameters(
+            arity = "1..*",
+            paramLabel = "REPORT",
+            description = "The files that 'deploy bench' or 'deploy federation' wrote.")
     private List<Path> reportFiles;
 
     @Option(
@@ -77,7 +80,8 @@ final class DeployMergeCommand implements Callable<Integer> {
         if (report.machineCount() != machineCount) {
             spec.commandLine()
                     .getErr()
-                    .println("error: " + report.machineCount() + " reports were given for " + machineCount + " machines");
+                    .println("error: " + report.machineCount() + " reports were given for " + machineCount
+                            + " machines");
             return ExitCode.SOFTWARE;
         }
         return report.listFailures().isEmpty() ? ExitCode.OK : ExitCode.SOFTWARE;

@@ -30,18 +30,25 @@ public final class NodeLoad {
     private final UpdatePlan tables;
 
     /** Plans each router's full table, and {@code churnCount} everyday updates of all routers together. */
-    public NodeLoad(Topology topology, long seed, List<ClientProfile> routers, LinkTokenSource linkTokens, int churnCount) {
+    public NodeLoad(
+            Topology topology, long seed, List<ClientProfile> routers, LinkTokenSource linkTokens, int churnCount) {
         this.routers = routers;
         this.linkTokens = linkTokens;
         this.topology = topology;
         RoutePlanner planner = new RoutePlanner(topology, seed, RoutePlanner.DEFAULT_LEAK_SHARE);
         prefixTable = planner.getPrefixTable();
-        int[] verifiers = routers.stream().mapToInt(router -> topology.findIndex(router.asn())).toArray();
+        int[] verifiers = routers.stream()
+                .mapToInt(router -> topology.findIndex(router.asn()))
+                .toArray();
         churn = new TrafficPatterns(planner).planChurn(verifiers, churnCount, 1);
         int routeCount = verifiers.length * prefixTable.getSize();
         tables = planner.planRoutes(
-                IntStream.range(0, routeCount).map(index -> verifiers[index % verifiers.length]).toArray(),
-                IntStream.range(0, routeCount).map(index -> index / verifiers.length).toArray());
+                IntStream.range(0, routeCount)
+                        .map(index -> verifiers[index % verifiers.length])
+                        .toArray(),
+                IntStream.range(0, routeCount)
+                        .map(index -> index / verifiers.length)
+                        .toArray());
     }
 
     /** Opens new sessions for the routers whose ASN passes {@code asnFilter}. */
@@ -59,7 +66,10 @@ public final class NodeLoad {
         private Sessions(IntPredicate asnFilter) {
             this.asnFilter = asnFilter;
             driver = LoadDriver.connect(
-                    routers.stream().filter(router -> asnFilter.test(router.asn())).toList(), 1);
+                    routers.stream()
+                            .filter(router -> asnFilter.test(router.asn()))
+                            .toList(),
+                    1);
         }
 
         /** Adds part {@code partIndex} of {@code partCount} of the everyday updates. */
@@ -70,16 +80,19 @@ public final class NodeLoad {
         /** Adds the tables' routes from the first {@code groupCount} groups of origins. */
         public void addTables(int groupCount, double seconds) {
             addTraffic(
-                    tables.filterUpdates(index ->
-                            Math.floorMod(HashCommon.mix(prefixTable.getOrigin(tables.getPrefix(index))), ORIGIN_GROUP_COUNT)
-                                    < groupCount),
+                    tables.filterUpdates(index -> Math.floorMod(
+                                    HashCommon.mix(prefixTable.getOrigin(tables.getPrefix(index))), ORIGIN_GROUP_COUNT)
+                            < groupCount),
                     Operation.ANNOUNCE,
                     seconds);
         }
 
         private void addTraffic(UpdatePlan plan, Operation operation, double seconds) {
             Traffic traffic = Traffic.of(
-                    "updates", plan.filterUpdates(index -> asnFilter.test(plan.getVerifier(index))), operation, seconds);
+                    "updates",
+                    plan.filterUpdates(index -> asnFilter.test(plan.getVerifier(index))),
+                    operation,
+                    seconds);
             runs.add(driver.prepareRun(traffic, linkTokens, checker.createInspectors(traffic)));
         }
 

@@ -31,7 +31,8 @@ public final class WorkerProcesses implements AutoCloseable {
     }
 
     /** Returns the process id. */
-    public long startWorker(Class<?> mainClass, int heapMib, LabOptions options, Record assignment, Redirect errorOutput)
+    public long startWorker(
+            Class<?> mainClass, int heapMib, LabOptions options, Record assignment, Redirect errorOutput)
             throws IOException {
         List<String> command = new ArrayList<>(List.of(
                 Path.of(System.getProperty("java.home"), "bin", "java").toString(),

@@ -80,7 +80,9 @@ record Enrollment(ProcessDirectory directory) {
             return Binary.readList(input, Command::readFrom);
         });
         try (LogClient client = RemoteLogClient.createForOperator(
-                Federation.load(directory.getFederationFile()), SigningKey.load(directory.getFederationKeyFile()), environment)) {
+                Federation.load(directory.getFederationFile()),
+                SigningKey.load(directory.getFederationKeyFile()),
+                environment)) {
             Polling.waitUntil(
                     "the log to enroll the members", ProcessGroup.READY_TIMEOUT, () -> tryAppend(client, commands));
         }

@@ -323,7 +323,10 @@ public final class Lab implements Cluster, AutoCloseable {
 
     /** Returns the number of networks whose current bundle the relay {@code name} last reported. */
     public int countBundles(String name) throws IOException {
-        return group.getControl(name).findReport().map(LabFiles.Report::bundleCount).orElse(0);
+        return group.getControl(name)
+                .findReport()
+                .map(LabFiles.Report::bundleCount)
+                .orElse(0);
     }
 
     /** Starts every stopped process on its data, without waiting. */

@@ -257,7 +257,8 @@ public final class LabProcess {
     /** They take time linear in the directory, which would be a third of an idle relay's cost at every poll. */
     private BundleStatistics readBundleStatistics(RelayDaemon relayDaemon) {
         long nowNanos = System.nanoTime();
-        if (bundleStatistics == null || nowNanos - statisticsNanos >= STATISTICS_NANOS_PER_ASN * layout.listedAsnCount()) {
+        if (bundleStatistics == null
+                || nowNanos - statisticsNanos >= STATISTICS_NANOS_PER_ASN * layout.listedAsnCount()) {
             bundleStatistics = relayDaemon.getRelay().getBundleStatistics();
             statisticsNanos = nowNanos;
         }

@@ -1,10 +1,5 @@
 package org.hopproof.lab.deploy;
 
-import org.hopproof.net.Clock;
-import org.hopproof.lab.cluster.ProcessDirectory;
-import org.hopproof.log.replica.ReplicaConfig;
-import java.util.function.Consumer;
-import org.hopproof.lab.bench.federation.FederationPlan;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -16,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -24,17 +20,21 @@ import java.util.stream.Stream;
 import org.hopproof.core.BadInputException;
 import org.hopproof.daemon.NodeConfig;
 import org.hopproof.lab.bench.LoadCondition;
+import org.hopproof.lab.bench.federation.FederationPlan;
 import org.hopproof.lab.cluster.FederationLayout;
 import org.hopproof.lab.cluster.HostSpec;
 import org.hopproof.lab.cluster.Lab;
 import org.hopproof.lab.cluster.LabOptions;
+import org.hopproof.lab.cluster.ProcessDirectory;
 import org.hopproof.lab.cluster.ProcessKind;
 import org.hopproof.lab.cluster.Provisioner;
 import org.hopproof.lab.cluster.RelayPlan;
 import org.hopproof.lab.topology.Topology;
 import org.hopproof.lab.topology.TopologyFiles;
+import org.hopproof.log.replica.ReplicaConfig;
 import org.hopproof.net.Address;
 import org.hopproof.net.Binary;
+import org.hopproof.net.Clock;
 import org.hopproof.net.DurableFiles;
 import org.hopproof.net.Json;
 import org.jspecify.annotations.Nullable;
@@ -173,12 +173,13 @@ public record Deployment(
 
     private static Topology createFederationTopology(Settings settings, int nodeCount, int lightMachineCount) {
         if (settings.topologyFile != null || settings.standbyCount > 0 || settings.condition != LoadCondition.DEFAULT) {
-            throw new BadInputException("a deployment with the role light takes no --topology, --standbys or --condition");
+            throw new BadInputException(
+                    "a deployment with the role light takes no --topology, --standbys or --condition");
         }
         FederationPlan.Size size = new FederationPlan.Size(settings.networkCount, nodeCount, settings.seed);
         if (lightMachineCount > size.hostCount() - nodeCount) {
-            throw new BadInputException(
-                    lightMachineCount + " machines have the role light, for " + (size.hostCount() - nodeCount) + " light hosts");
+            throw new BadInputException(lightMachineCount + " machines have the role light, for "
+                    + (size.hostCount() - nodeCount) + " light hosts");
         }
         return new FederationPlan(size).createLabTopology();
     }
@@ -237,14 +238,16 @@ public record Deployment(
 
     /** Returns null unless {@code machineId}, whose daemons are {@code lab}, serves the barrier. */
     @Nullable
-    StartBarrier openBarrier(String machineId, Lab lab, int port, long runSeed, Consumer<String> progress) throws IOException {
+    StartBarrier openBarrier(String machineId, Lab lab, int port, long runSeed, Consumer<String> progress)
+            throws IOException {
         String replicaName = ProcessKind.LOG.formatName(0);
         if (!getProcessNames(machineId).contains(replicaName)) {
             return null;
         }
         ReplicaConfig replica = ReplicaConfig.load(
                 new ProcessDirectory(lab.getDirectory().resolve(replicaName)).getConfigFile(ProcessKind.LOG));
-        return new StartBarrier(new Address(replica.listen().host(), port), runSeed, processNames.keySet(), Clock.SYSTEM, progress);
+        return new StartBarrier(
+                new Address(replica.listen().host(), port), runSeed, processNames.keySet(), Clock.SYSTEM, progress);
     }
 
     /** Returns the site of each host, by index. */

@@ -22,7 +22,12 @@ public final class FederationWorker {
 
     /** Saves the report to {@code outputFile} after each phase. */
     public static FederationReport runPhases(
-            Path directory, String machineId, Lab lab, int barrierPort, FederationRun.Parameters parameters, Path outputFile)
+            Path directory,
+            String machineId,
+            Lab lab,
+            int barrierPort,
+            FederationRun.Parameters parameters,
+            Path outputFile)
             throws IOException {
         Deployment deployment = Deployment.load(directory);
         List<String> lightMachines = deployment.lightMachines();
@@ -33,15 +38,19 @@ public final class FederationWorker {
         FederationPlan plan = new FederationPlan(new FederationPlan.Size(
                 deployment.networkCount(), deployment.layout().hosts().size(), deployment.seed()));
         AtomicInteger round = new AtomicInteger();
-        FederationRun.Barrier barrier = () -> Polling.sleep(Duration.ofMillis(
-                StartBarrier.awaitStart(
-                                deployment.getBarrierAddress(barrierPort), deployment.seed(), round.getAndIncrement(), machineId)
-                        - System.currentTimeMillis()));
-        try (StartBarrier unused = deployment.openBarrier(machineId, lab, barrierPort, deployment.seed(), parameters.progress())) {
+        FederationRun.Barrier barrier = () -> Polling.sleep(Duration.ofMillis(StartBarrier.awaitStart(
+                        deployment.getBarrierAddress(barrierPort),
+                        deployment.seed(),
+                        round.getAndIncrement(),
+                        machineId)
+                - System.currentTimeMillis()));
+        try (StartBarrier unused =
+                deployment.openBarrier(machineId, lab, barrierPort, deployment.seed(), parameters.progress())) {
             return FederationRun.runOnMachine(
                     plan,
                     parameters,
-                    new FederationRun.Machine(lab, directory, lightMachines.indexOf(machineId), lightMachines.size(), barrier),
+                    new FederationRun.Machine(
+                            lab, directory, lightMachines.indexOf(machineId), lightMachines.size(), barrier),
                     report -> saveReport(report, outputFile));
         }
     }

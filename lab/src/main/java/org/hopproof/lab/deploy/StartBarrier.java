@@ -1,9 +1,6 @@
 package org.hopproof.lab.deploy;
 
 import com.sun.net.httpserver.Headers;
-import java.util.HashMap;
-import java.util.Map;
-import java.util.List;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import java.io.DataInputStream;
@@ -15,7 +12,10 @@ import java.net.URI;
 import java.net.URLConnection;
 import java.time.Duration;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -83,8 +83,8 @@ final class StartBarrier implements AutoCloseable {
 
     private void handlePoll(HttpExchange exchange) throws IOException {
         Headers headers = exchange.getRequestHeaders();
-        long wallMillis =
-                recordArrival(String.valueOf(headers.getFirst(ROUND_HEADER)), String.valueOf(headers.getFirst(MACHINE_HEADER)));
+        long wallMillis = recordArrival(
+                String.valueOf(headers.getFirst(ROUND_HEADER)), String.valueOf(headers.getFirst(MACHINE_HEADER)));
         exchange.sendResponseHeaders(200, Long.BYTES);
         try (DataOutputStream output = new DataOutputStream(exchange.getResponseBody())) {
             output.writeLong(wallMillis);
@@ -107,7 +107,8 @@ final class StartBarrier implements AutoCloseable {
             round.startWallMillis = nowMillis + LEAD_TIME.toMillis();
         } else if (nowMillis - lastProgressMillis >= PROGRESS_INTERVAL_MILLIS) {
             lastProgressMillis = nowMillis;
-            progress.accept("Waiting for " + round.pendingMachines.size() + " of " + machineCount + " machines, such as "
+            progress.accept("Waiting for " + round.pendingMachines.size() + " of " + machineCount
+                    + " machines, such as "
                     + round.pendingMachines.stream().limit(LISTED_MACHINE_COUNT).toList());
         }
         return round.startWallMillis;

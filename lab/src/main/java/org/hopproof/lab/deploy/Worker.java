@@ -29,9 +29,6 @@ import org.hopproof.lab.cluster.ProcessStatus;
 import org.hopproof.lab.topology.Topology;
 import org.hopproof.lab.topology.TopologyFiles;
 import org.hopproof.lab.workload.LinkTokenSource;
-import org.hopproof.log.replica.ReplicaConfig;
-import org.hopproof.net.Address;
-import org.hopproof.net.Clock;
 import org.hopproof.net.DurableFiles;
 import org.hopproof.net.Json;
 import org.jspecify.annotations.Nullable;
@@ -129,7 +126,8 @@ public final class Worker implements Cluster {
     private long awaitStartWallMillis() throws IOException {
         if (startWallMillis == 0) {
             options.progress().accept("Prepared at " + Instant.now());
-            startWallMillis = StartBarrier.awaitStart(deployment.getBarrierAddress(options.barrierPort()), seed, 0, machineId);
+            startWallMillis =
+                    StartBarrier.awaitStart(deployment.getBarrierAddress(options.barrierPort()), seed, 0, machineId);
             options.progress().accept("Starting at " + Instant.ofEpochMilli(startWallMillis));
         }
         return startWallMillis;

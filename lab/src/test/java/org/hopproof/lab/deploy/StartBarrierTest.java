@@ -45,7 +45,8 @@ class StartBarrierTest {
             assertThat(barrier.recordArrival("0", "m1")).isZero();
 
             wallMillis.addAndGet(StartBarrier.ARRIVAL_TIMEOUT.toMillis());
-            assertThat(barrier.recordArrival("0", "m2")).isEqualTo(wallMillis.get() + StartBarrier.LEAD_TIME.toMillis());
+            assertThat(barrier.recordArrival("0", "m2"))
+                    .isEqualTo(wallMillis.get() + StartBarrier.LEAD_TIME.toMillis());
         }
     }
 

@@ -1,6 +1,5 @@
 package org.hopproof.log.client;
 
-import org.hopproof.log.head.RedirectException;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.EventLoop;
 import java.nio.file.Path;
@@ -23,6 +22,7 @@ import org.hopproof.log.directory.Outcome;
 import org.hopproof.log.directory.SigningKey;
 import org.hopproof.log.head.DirectoryBuilder;
 import org.hopproof.log.head.HostRelays;
+import org.hopproof.log.head.RedirectException;
 import org.hopproof.log.head.RelayMethod;
 import org.hopproof.log.head.RelayedReader;
 import org.hopproof.log.head.SyncResult;
@@ -283,9 +283,13 @@ public final class RemoteLogClient implements LogClient, RegisterClient {
                         response -> {
                             byte[] redirect = SyncResponse.findRedirect(response.value());
                             if (redirect.length == 0) {
-                                return applyResponse(known, Binary.decode(response.value(), SyncResponse::readFrom), response.server());
+                                return applyResponse(
+                                        known,
+                                        Binary.decode(response.value(), SyncResponse::readFrom),
+                                        response.server());
                             }
-                            return CompletableFuture.failedFuture(new RedirectException(Binary.decode(redirect, HostRelays::readFrom)));
+                            return CompletableFuture.failedFuture(
+                                    new RedirectException(Binary.decode(redirect, HostRelays::readFrom)));
                         },
                         eventLoop);
     }

@@ -1,16 +1,16 @@
 package org.hopproof.log.head;
 
-import org.hopproof.log.wire.DirectoryUpdate;
-import org.hopproof.core.BadInputException;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.CompositeByteBuf;
 import io.netty.buffer.Unpooled;
 import java.util.List;
+import org.hopproof.core.BadInputException;
 import org.hopproof.log.directory.Block;
 import org.hopproof.log.directory.ChainHead;
 import org.hopproof.log.directory.Directory;
 import org.hopproof.log.directory.DirectoryEditor;
 import org.hopproof.log.directory.StateHasher;
+import org.hopproof.log.wire.DirectoryUpdate;
 import org.hopproof.net.Binary;
 
 /** Decodes directories from a relay's or a replica's bytes. A benchmark overrides it, so that the hosts in one process share the results. */

@@ -10,7 +10,6 @@ import java.io.IOException;
 import java.util.Objects;
 import javax.crypto.SecretKey;
 import org.hopproof.core.BadInputException;
-import org.hopproof.core.crypto.Sha256;
 import org.hopproof.log.directory.ChainHead;
 import org.hopproof.log.directory.Directory;
 import org.hopproof.log.proto.HeadProto;

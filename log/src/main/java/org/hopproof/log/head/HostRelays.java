@@ -1,13 +1,13 @@
 package org.hopproof.log.head;
 
-import java.util.stream.IntStream;
-import java.util.Random;
-import java.util.Collections;
-import java.util.ArrayList;
 import io.netty.buffer.ByteBuf;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
+import java.util.Random;
+import java.util.stream.IntStream;
 import org.hopproof.log.directory.Directory;
 import org.hopproof.log.directory.HostRoute;
 import org.hopproof.log.directory.RelayRecord;
@@ -28,7 +28,7 @@ public record HostRelays(List<HostRecord> relays, int hostCount) {
         HostRoute route =
                 hostIndex < 0 || directory.getHostedCount(hostIndex) == 0 ? null : directory.findHostRoute(hostIndex);
         return new HostRelays(
-listShared(directory, Arrays.stream(route == null ? new int[0] : route.relayIndexes())),
+                listShared(directory, Arrays.stream(route == null ? new int[0] : route.relayIndexes())),
                 directory.getHostCount());
     }
 

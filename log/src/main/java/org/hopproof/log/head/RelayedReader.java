@@ -1,6 +1,5 @@
 package org.hopproof.log.head;
 
-import java.util.concurrent.CompletionException;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -11,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import java.util.random.RandomGenerator;
 import javax.crypto.SecretKey;
@@ -287,13 +287,14 @@ public final class RelayedReader {
         }
 
         private void finishDirectly(Directory reached) {
-            ports.syncDirectly(reached, request.withHeight(reached.getHeight()), true).whenComplete((synced, failure) -> {
-                if (failure == null) {
-                    completeSync(synced);
-                } else {
-                    result.completeExceptionally(failure);
-                }
-            });
+            ports.syncDirectly(reached, request.withHeight(reached.getHeight()), true)
+                    .whenComplete((synced, failure) -> {
+                        if (failure == null) {
+                            completeSync(synced);
+                        } else {
+                            result.completeExceptionally(failure);
+                        }
+                    });
         }
 
         private void blameRelay(HostRecord relay) {

@@ -1,7 +1,5 @@
 package org.hopproof.log.replica;
 
-import org.jspecify.annotations.Nullable;
-import org.hopproof.log.head.HostRelays;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.io.IOException;
@@ -16,6 +14,7 @@ import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Supplier;
 import org.hopproof.core.path.Asn;
 import org.hopproof.log.directory.Directory;
+import org.hopproof.log.head.HostRelays;
 import org.hopproof.log.register.CiphertextHash;
 import org.hopproof.log.register.LogState;
 import org.hopproof.log.register.LostRegisters;
@@ -30,6 +29,7 @@ import org.hopproof.net.Clock;
 import org.hopproof.net.Fingerprint;
 import org.hopproof.net.MetricSet;
 import org.hopproof.net.rpc.RpcException;
+import org.jspecify.annotations.Nullable;
 
 /** Authorizes hosts, relays and the federation operator, and serves their reads. Thread-safe. */
 final class ClientService {
@@ -204,9 +204,12 @@ final class ClientService {
     private @Nullable HostRelays findRedirect(Client client, DirectoryFeed.Read read) {
         Directory directory = read.state().directory();
         int length = read.update().snapshot().length + read.update().deltas().readableBytes();
-        boolean canUseRelays = (countHostedNetworks(client.key()) > 0 || client.grant().isFromMember(directory))
-                && directory.countSharedRelays() > 0;
-        return canUseRelays && !updateBudget.admitUpdate(length) ? HostRelays.findForRedirect(directory, client.key()) : null;
+        boolean canUseRelays =
+                (countHostedNetworks(client.key()) > 0 || client.grant().isFromMember(directory))
+                        && directory.countSharedRelays() > 0;
+        return canUseRelays && !updateBudget.admitUpdate(length)
+                ? HostRelays.findForRedirect(directory, client.key())
+                : null;
     }
 
     private ByteBuf createResponse(Client client, SyncRequest request) {

@@ -1,13 +1,10 @@
 package org.hopproof.log.wire;
 
+import io.netty.buffer.ByteBuf;
 import java.util.ArrayList;
 import java.util.List;
-import io.netty.buffer.ByteBuf;
-import org.hopproof.core.BadInputException;
 import org.hopproof.log.directory.Block;
 import org.hopproof.log.directory.ChainHead;
-import org.hopproof.log.directory.Directory;
-import org.hopproof.log.directory.DirectoryEditor;
 import org.hopproof.net.Binary;
 
 /**

@@ -21,7 +21,10 @@ public record SyncRequest(
         boolean isPeriodic,
         boolean acceptsRedirect) {
     public SyncRequest(
-            long knownHeight, @Nullable CiphertextHash registerDigest, List<RegisterQuery> queries, boolean isPeriodic) {
+            long knownHeight,
+            @Nullable CiphertextHash registerDigest,
+            List<RegisterQuery> queries,
+            boolean isPeriodic) {
         this(knownHeight, registerDigest, queries, isPeriodic, false);
     }
 
@@ -43,7 +46,7 @@ public record SyncRequest(
                 .setRegisterDigest(RegisterCodec.encodeHash(registerDigest))
                 .addAllQueries(queries.stream().map(RegisterCodec::encodeQuery).toList())
                 .setIsPeriodic(isPeriodic)
-.setAcceptsRedirect(acceptsRedirect)
+                .setAcceptsRedirect(acceptsRedirect)
                 .build()
                 .toByteArray();
     }
@@ -57,6 +60,6 @@ public record SyncRequest(
                         .map(RegisterCodec::decodeQuery)
                         .toList(),
                 message.getIsPeriodic(),
-message.getAcceptsRedirect());
+                message.getAcceptsRedirect());
     }
 }

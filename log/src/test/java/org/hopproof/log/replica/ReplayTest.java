@@ -1,6 +1,5 @@
 package org.hopproof.log.replica;
 
-import org.hopproof.log.head.DirectoryBuilder;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.microraft.model.log.LogEntry;
@@ -18,6 +17,7 @@ import org.hopproof.log.directory.DirectoryEditor;
 import org.hopproof.log.directory.Federation;
 import org.hopproof.log.directory.SigningKey;
 import org.hopproof.log.directory.StateHasher;
+import org.hopproof.log.head.DirectoryBuilder;
 import org.hopproof.log.storage.CiphertextStore;
 import org.hopproof.log.storage.DeferredSnapshot;
 import org.hopproof.log.storage.HistoryFile;

@@ -1,6 +1,5 @@
 package org.hopproof.log.wire;
 
-import org.hopproof.log.head.DirectoryBuilder;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.microraft.model.impl.DefaultRaftModelFactory;
@@ -23,6 +22,7 @@ import org.hopproof.log.directory.DirectoryEditor;
 import org.hopproof.log.directory.HostRoute;
 import org.hopproof.log.directory.NetworkKeys;
 import org.hopproof.log.directory.OldCommands;
+import org.hopproof.log.head.DirectoryBuilder;
 import org.hopproof.log.register.CiphertextHash;
 import org.hopproof.log.register.LogEditor;
 import org.hopproof.log.register.LogRequest;
@@ -159,7 +159,8 @@ class DecoderFuzzTest {
 
         fuzzDecoder(
                 ByteBufUtil.getBytes(response.toBuffer()),
-                input -> new DirectoryBuilder().applyUpdate(admitted, SyncResponse.readFrom(input).update()));
+                input -> new DirectoryBuilder()
+                        .applyUpdate(admitted, SyncResponse.readFrom(input).update()));
         fuzzDecoder(Binary.encode(log.getDirectory()::writeTo), Directory::readFrom);
     }
 

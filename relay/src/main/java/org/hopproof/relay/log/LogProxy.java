@@ -1,8 +1,5 @@
 package org.hopproof.relay.log;
 
-import org.jspecify.annotations.Nullable;
-import org.hopproof.net.Binary;
-import org.hopproof.log.wire.SessionGrant;
 import com.google.protobuf.ByteString;
 import java.util.HashMap;
 import java.util.List;
@@ -15,11 +12,14 @@ import org.hopproof.log.head.RelayMethod;
 import org.hopproof.log.proto.HeadProto;
 import org.hopproof.log.wire.Messages;
 import org.hopproof.log.wire.Method;
+import org.hopproof.log.wire.SessionGrant;
+import org.hopproof.net.Binary;
 import org.hopproof.net.Clock;
 import org.hopproof.net.Fingerprint;
 import org.hopproof.net.HostRecord;
 import org.hopproof.net.RateLimiter;
 import org.hopproof.net.rpc.RpcException;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Serves the {@link RelayMethod}s to members' hosts. A replica that cannot be asked now gives {@code NOT_FOUND}, so that the host
@@ -75,19 +75,24 @@ public final class LogProxy {
         if (hostIndex >= 0 && directory.getHostedCount(hostIndex) > 0) {
             return hostIndex;
         }
-        return grant != null && grant.isFromMember(directory) ? Directory.MAX_HOST_COUNT + directory.findIndex(grant.asn()) : -1;
+        return grant != null && grant.isFromMember(directory)
+                ? Directory.MAX_HOST_COUNT + directory.findIndex(grant.asn())
+                : -1;
     }
 
     /** Returns the grant of a {@link RelayMethod#HELLO}, or null if {@code host} needs none or the signature is invalid. */
     @Nullable
     SessionGrant verifyGrant(Fingerprint host, byte[] payload) {
         SessionGrant grant = Binary.decode(payload, SessionGrant::readFrom);
-        return findAccount(host, null) < 0 && grant.hasValidSignature(ports.getDirectory().getFederation(), host) ? grant : null;
+        return findAccount(host, null) < 0
+                        && grant.hasValidSignature(ports.getDirectory().getFederation(), host)
+                ? grant
+                : null;
     }
 
     /** {@code host} is the key that the caller has proven, and {@code grant} is from {@link #verifyGrant}. */
-    public CompletableFuture<byte[]> handleRequest(Fingerprint host, @Nullable SessionGrant grant, RelayMethod method, byte[] payload)
-            throws RpcException {
+    public CompletableFuture<byte[]> handleRequest(
+            Fingerprint host, @Nullable SessionGrant grant, RelayMethod method, byte[] payload) throws RpcException {
         int account = findAccount(host, grant);
         if (account < 0) {
             throw new RpcException(RpcException.Code.DENIED, "its directory does not bind the host " + host);

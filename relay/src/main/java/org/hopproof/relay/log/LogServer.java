@@ -1,7 +1,5 @@
 package org.hopproof.relay.log;
 
-import org.jspecify.annotations.Nullable;
-import org.hopproof.log.wire.SessionGrant;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
@@ -22,6 +20,7 @@ import org.hopproof.log.client.RemoteLogClient;
 import org.hopproof.log.directory.Directory;
 import org.hopproof.log.head.RelayMethod;
 import org.hopproof.log.wire.Method;
+import org.hopproof.log.wire.SessionGrant;
 import org.hopproof.net.Environment;
 import org.hopproof.net.Fingerprint;
 import org.hopproof.net.HostRecord;
@@ -32,6 +31,7 @@ import org.hopproof.net.Transport;
 import org.hopproof.net.rpc.RpcClient;
 import org.hopproof.net.rpc.RpcException;
 import org.hopproof.net.rpc.RpcServer;
+import org.jspecify.annotations.Nullable;
 
 /** Runs a {@link LogProxy} on one event loop, with its connections from hosts and one to each replica. Handshakes have another event loop, so that they delay no connected host. Thread-safe. */
 public final class LogServer implements AutoCloseable {
@@ -150,13 +150,16 @@ public final class LogServer implements AutoCloseable {
         private void countConnection() {
             if (account < 0) {
                 account = proxy.findAccount(host, grant);
-                isWithinLimit = account < 0 || connectionCountsByAccount.merge(account, 1, Integer::sum) <= MAX_CONNECTIONS_PER_HOST;
+                isWithinLimit = account < 0
+                        || connectionCountsByAccount.merge(account, 1, Integer::sum) <= MAX_CONNECTIONS_PER_HOST;
             }
         }
 
         @Override
         public RpcServer.Access getAccess() {
-            return isWithinLimit && account >= 0 && proxy.findAccount(host, grant) >= 0 ? RpcServer.Access.CLIENT : RpcServer.Access.NONE;
+            return isWithinLimit && account >= 0 && proxy.findAccount(host, grant) >= 0
+                    ? RpcServer.Access.CLIENT
+                    : RpcServer.Access.NONE;
         }
 
         @Override

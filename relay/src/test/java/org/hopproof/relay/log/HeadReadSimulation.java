@@ -1,10 +1,9 @@
 package org.hopproof.relay.log;
 
-import org.hopproof.log.head.RedirectException;
-import java.util.HashMap;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -25,6 +24,7 @@ import org.hopproof.log.directory.SigningKey;
 import org.hopproof.log.head.DirectoryBuilder;
 import org.hopproof.log.head.HostRelays;
 import org.hopproof.log.head.ReadKeys;
+import org.hopproof.log.head.RedirectException;
 import org.hopproof.log.head.RelayMethod;
 import org.hopproof.log.head.RelayedReader;
 import org.hopproof.log.head.SyncResult;
@@ -150,7 +150,10 @@ final class HeadReadSimulation {
                             if (failure == null) {
                                 result.complete(value);
                             } else {
-                                result.completeExceptionally(failure.getCause() instanceof RedirectException redirect ? redirect : RpcException.from(failure));
+                                result.completeExceptionally(
+                                        failure.getCause() instanceof RedirectException redirect
+                                                ? redirect
+                                                : RpcException.from(failure));
                             }
                         })));
         return result;

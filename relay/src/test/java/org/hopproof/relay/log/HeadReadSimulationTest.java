@@ -1,8 +1,5 @@
 package org.hopproof.relay.log;
 
-import org.hopproof.log.wire.SessionGrant;
-import org.hopproof.log.directory.Directory;
-import org.hopproof.net.Fingerprint;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Arrays;
@@ -11,6 +8,9 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.hopproof.log.client.LogView;
 import org.hopproof.log.directory.Commands;
+import org.hopproof.log.directory.Directory;
+import org.hopproof.log.wire.SessionGrant;
+import org.hopproof.net.Fingerprint;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -255,7 +255,8 @@ class HeadReadSimulationTest {
         simulation.time.runFor(MINUTE_MILLIS);
 
         assertFresh(simulation);
-        assertThat(simulation.hosts).allSatisfy(host -> assertThat(host.maxSyncMillis).isBetween(1L, 1500L));
+        assertThat(simulation.hosts)
+                .allSatisfy(host -> assertThat(host.maxSyncMillis).isBetween(1L, 1500L));
     }
 
     @Test

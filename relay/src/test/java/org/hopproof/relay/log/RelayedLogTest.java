@@ -1,16 +1,13 @@
 package org.hopproof.relay.log;
 
-import org.hopproof.log.wire.SyncResponse;
-import org.hopproof.log.wire.SyncRequest;
-import io.netty.channel.ChannelInboundHandlerAdapter;
-import io.netty.channel.ChannelHandlerContext;
-import io.netty.buffer.Unpooled;
-import io.netty.buffer.ByteBuf;
-import java.util.concurrent.atomic.AtomicLong;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -22,6 +19,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.hopproof.log.client.ForkException;
 import org.hopproof.log.client.RemoteLogClient;
@@ -42,6 +40,8 @@ import org.hopproof.log.replica.LogReplica;
 import org.hopproof.log.replica.ReplicaConfig;
 import org.hopproof.log.wire.Method;
 import org.hopproof.log.wire.SessionGrant;
+import org.hopproof.log.wire.SyncRequest;
+import org.hopproof.log.wire.SyncResponse;
 import org.hopproof.net.Binary;
 import org.hopproof.net.Clock;
 import org.hopproof.net.Environment;
@@ -285,12 +285,16 @@ class RelayedLogTest {
         replicaEnvironment = new Environment(new StoppedClock(), Transport.Interceptor.NONE);
         startReplica();
         Directory current = readDirectory();
-        Polling.waitUntil(() -> relay.getDaemon().getMirror().getView().directory().getHeight() == current.getHeight());
+        Polling.waitUntil(
+                () -> relay.getDaemon().getMirror().getView().directory().getHeight() == current.getHeight());
         Transport transport = registerResource(new Transport("test", 1, Transport.Interceptor.NONE));
-        RpcClient connection = connectHost().createConnection(transport, federation.replicas().get(0));
+        RpcClient connection =
+                connectHost().createConnection(transport, federation.replicas().get(0));
         byte[] request = new SyncRequest(0, null, List.of()).withRedirect().toBytes();
-        Polling.waitUntil(() -> connection.call(Method.SYNC, request)
-                .handle((response, failure) -> failure == null && SyncResponse.findRedirect(Unpooled.wrappedBuffer(response)).length > 0)
+        Polling.waitUntil(() -> connection
+                .call(Method.SYNC, request)
+                .handle((response, failure) ->
+                        failure == null && SyncResponse.findRedirect(Unpooled.wrappedBuffer(response)).length > 0)
                 .join());
 
         hostIdentity = Identity.generate();
@@ -317,7 +321,8 @@ class RelayedLogTest {
         for (SessionGrant grant : List.of(
                 SessionGrant.sign(federation, ASN, SigningKey.generate(), stranger.getFingerprint()),
                 SessionGrant.sign(federation, ASN, keys.getSigner(), hostIdentity.getFingerprint()))) {
-            RpcClient client = new RpcClient(transport, stranger, relayRecord, SessionGrant.createHello(RelayMethod.HELLO, () -> grant))
+            RpcClient client = new RpcClient(
+                            transport, stranger, relayRecord, SessionGrant.createHello(RelayMethod.HELLO, () -> grant))
                     .setUntrustedServer(RelayMethod.SERVER_NAME, RelayMethod.MAX_RESPONSE_LENGTH);
             assertRefused(client);
         }

@@ -129,36 +129,54 @@ public record FederationReport(
         addRow(lines, "complete nodes ready", figures -> formatSamples(figures, Sample.NODE_READY, 0.9));
         addRow(lines, "relays full", figures -> formatSamples(figures, Sample.RELAY_FULL, 0.9));
         addRow(lines, "change, s: half/99%/last", figures -> formatSamples(figures, Sample.CHANGE, 0.99));
-        addRow(lines, "changes acknowledged/failed", figures ->
-                figures.sortSamples(Sample.CHANGE).size() + "/" + figures.getSum(Sum.FAILED_CHANGES));
+        addRow(
+                lines,
+                "changes acknowledged/failed",
+                figures -> figures.sortSamples(Sample.CHANGE).size() + "/" + figures.getSum(Sum.FAILED_CHANGES));
         addRow(lines, "blocks", figures -> "" + figures.getSum(Sum.BLOCKS));
         addRow(lines, "oldest sync, s", figures -> formatSeconds(figures.getMaximum(Maximum.SYNC_AGE_MILLIS)));
         addRow(lines, "slowest block, s", figures -> formatSeconds(figures.getMaximum(Maximum.PROPAGATION_MILLIS)));
-        addRow(lines, "hosts stale/not ready", figures ->
-                figures.getSum(Sum.STALE_HOSTS) + "/" + figures.getSum(Sum.UNREADY_HOSTS));
+        addRow(
+                lines,
+                "hosts stale/not ready",
+                figures -> figures.getSum(Sum.STALE_HOSTS) + "/" + figures.getSum(Sum.UNREADY_HOSTS));
         addRow(lines, "updates: % in 200 ms", figures -> formatShare(figures, Sum.TIMELY_UPDATES, Sum.UPDATES));
         addRow(lines, "lookups: % in 200 ms", figures -> formatShare(figures, Sum.TIMELY_LOOKUPS, Sum.LOOKUPS));
     }
 
     private void addCostRows(List<String> lines) {
-        addRow(lines, "cores: busiest replica/relay", figures -> format(
-                "%.2f/%.2f",
-                divideByMillis(figures, figures.getMaximum(Maximum.REPLICA_CPU_MILLIS)),
-                divideByMillis(figures, figures.getMaximum(Maximum.RELAY_CPU_MILLIS))));
-        addRow(lines, "us/host/s: replicas/relays/light", figures -> Stream.of(
-                        Sum.REPLICA_CPU_MILLIS, Sum.RELAY_CPU_MILLIS, Sum.LIGHT_CPU_MILLIS)
-                .map(sum -> format("%.0f", 1e6 * divideByMillis(figures, figures.getSum(sum)) / size.hostCount()))
-                .collect(Collectors.joining("/")));
-        addRow(lines, "kB/host: from relays/replicas", figures -> format(
-                "%.1f/%.1f",
-                figures.getSum(Sum.BYTES_FROM_RELAYS) / 1e3 / size.getLightCount(),
-                figures.getSum(Sum.BYTES_FROM_REPLICAS) / 1e3 / size.getLightCount()));
-        addRow(lines, "connections: to relays/replicas", figures ->
-                figures.getSum(Sum.RELAY_CONNECTIONS) + "/" + figures.getSum(Sum.REPLICA_CONNECTIONS));
-        addRow(lines, "MiB: replica/relay/light process", figures -> Stream.of(
-                        Maximum.REPLICA_RESIDENT_MIB, Maximum.RELAY_RESIDENT_MIB, Maximum.LIGHT_RESIDENT_MIB)
-                .map(maximum -> "" + figures.getMaximum(maximum))
-                .collect(Collectors.joining("/")));
+        addRow(
+                lines,
+                "cores: busiest replica/relay",
+                figures -> format(
+                        "%.2f/%.2f",
+                        divideByMillis(figures, figures.getMaximum(Maximum.REPLICA_CPU_MILLIS)),
+                        divideByMillis(figures, figures.getMaximum(Maximum.RELAY_CPU_MILLIS))));
+        addRow(
+                lines,
+                "us/host/s: replicas/relays/light",
+                figures -> Stream.of(Sum.REPLICA_CPU_MILLIS, Sum.RELAY_CPU_MILLIS, Sum.LIGHT_CPU_MILLIS)
+                        .map(sum ->
+                                format("%.0f", 1e6 * divideByMillis(figures, figures.getSum(sum)) / size.hostCount()))
+                        .collect(Collectors.joining("/")));
+        addRow(
+                lines,
+                "kB/host: from relays/replicas",
+                figures -> format(
+                        "%.1f/%.1f",
+                        figures.getSum(Sum.BYTES_FROM_RELAYS) / 1e3 / size.getLightCount(),
+                        figures.getSum(Sum.BYTES_FROM_REPLICAS) / 1e3 / size.getLightCount()));
+        addRow(
+                lines,
+                "connections: to relays/replicas",
+                figures -> figures.getSum(Sum.RELAY_CONNECTIONS) + "/" + figures.getSum(Sum.REPLICA_CONNECTIONS));
+        addRow(
+                lines,
+                "MiB: replica/relay/light process",
+                figures -> Stream.of(
+                                Maximum.REPLICA_RESIDENT_MIB, Maximum.RELAY_RESIDENT_MIB, Maximum.LIGHT_RESIDENT_MIB)
+                        .map(maximum -> "" + figures.getMaximum(maximum))
+                        .collect(Collectors.joining("/")));
     }
 
     private void addMachineRows(List<String> lines) {
@@ -171,7 +189,8 @@ public record FederationReport(
                 return totalMillis == 0
                         ? ""
                         : MACHINE_STATES.stream()
-                                .map(state -> format("%.0f", 100.0 * figures.getSum(getMachineKey(role, state)) / totalMillis))
+                                .map(state -> format(
+                                        "%.0f", 100.0 * figures.getSum(getMachineKey(role, state)) / totalMillis))
                                 .collect(Collectors.joining("/"));
             });
         }

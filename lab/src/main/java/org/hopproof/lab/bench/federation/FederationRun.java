@@ -142,7 +142,8 @@ public final class FederationRun {
     }
 
     private static void checkThreadLimit(int hostCount) throws IOException {
-        long limit = Long.parseLong(Files.readAllLines(Path.of("/proc/sys/kernel/pid_max")).get(0));
+        long limit = Long.parseLong(
+                Files.readAllLines(Path.of("/proc/sys/kernel/pid_max")).get(0));
         // The rest is for the daemons and other programs.
         if ((long) THREADS_PER_HOST * hostCount > limit * 7 / 8) {
             throw new BadInputException(hostCount + " light hosts need " + THREADS_PER_HOST * hostCount
@@ -184,9 +185,14 @@ public final class FederationRun {
         NodeLoad load = new NodeLoad(
                 plan.topology,
                 plan.size.seed(),
-                lab.getHosts().stream().map(host -> host.createRouterProfile(host.asns()[0])).toList(),
+                lab.getHosts().stream()
+                        .map(host -> host.createRouterProfile(host.asns()[0]))
+                        .toList(),
                 new FederationSecrets(plan, machine.provisionedDirectory),
-                CHURN_PART_COUNT * parameters.seconds * parameters.updateRate * lab.getHosts().size());
+                CHURN_PART_COUNT
+                        * parameters.seconds
+                        * parameters.updateRate
+                        * lab.getHosts().size());
         machine.barrier.awaitMachines();
         parameters.progress.accept("Admitting " + plan.size.hostCount() + " networks");
         runStep(Step.ADMIT, 0);
@@ -319,7 +325,9 @@ public final class FederationRun {
             names.add(lab.getHostName(plan.largestAsn));
         }
         int healthyIndex = plan.isLargestFirst() ? 1 : 0;
-        Optional.of(ProcessKind.RELAY.formatName(healthyIndex)).filter(lab::hasProcess).ifPresent(names::add);
+        Optional.of(ProcessKind.RELAY.formatName(healthyIndex))
+                .filter(lab::hasProcess)
+                .ifPresent(names::add);
         for (String name : names) {
             lab.kill(name);
         }
@@ -334,7 +342,8 @@ public final class FederationRun {
                 figures.addWarning("router: " + Labels.format(reason), report.getCount(reason));
             }
         }
-        long lateCount = report.getCount(Verdict.VALID) + report.getCount(Verdict.INVALID) - report.getDecidedInTimeCount();
+        long lateCount =
+                report.getCount(Verdict.VALID) + report.getCount(Verdict.INVALID) - report.getDecidedInTimeCount();
         if (lateCount > 0) {
             figures.addWarning("router: decided late", lateCount);
         }

@@ -101,7 +101,8 @@ public final class Figures {
     }
 
     synchronized void addSample(Sample sample, long millis) {
-        samples.computeIfAbsent(Labels.format(sample), unused -> new ArrayList<>()).add(millis);
+        samples.computeIfAbsent(Labels.format(sample), unused -> new ArrayList<>())
+                .add(millis);
     }
 
     synchronized void addWarning(String text, long count) {
@@ -137,7 +138,9 @@ public final class Figures {
     }
 
     synchronized List<Long> sortSamples(Sample sample) {
-        return samples.getOrDefault(Labels.format(sample), List.of()).stream().sorted().toList();
+        return samples.getOrDefault(Labels.format(sample), List.of()).stream()
+                .sorted()
+                .toList();
     }
 
     /** Returns the most frequent first. */

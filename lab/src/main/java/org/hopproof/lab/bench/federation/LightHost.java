@@ -4,8 +4,8 @@ import io.netty.channel.EventLoop;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.NavigableMap;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.hopproof.core.policy.Policy;
@@ -27,9 +27,9 @@ import org.hopproof.prover.ProverGroup;
 import org.hopproof.prover.budget.BudgetSettings;
 import org.hopproof.prover.state.AccessFile;
 import org.hopproof.prover.state.PolicyChanges;
-import org.hopproof.prover.state.proto.Writer;
 import org.hopproof.prover.state.States;
 import org.hopproof.prover.state.WriterKey;
+import org.hopproof.prover.state.proto.Writer;
 import org.hopproof.transport.Endpoint;
 import org.hopproof.transport.HostTransport;
 import org.hopproof.transport.RelaySettings;
@@ -61,11 +61,14 @@ final class LightHost {
                 throws IOException {
             Identity identity = Identity.generate();
             HostFiles files = HostFiles.of(directory);
-            Writer.Builder writer = new WriterKey(identity).toWriter(Writer.Role.HOST).toBuilder()
-                    .setConfiguredLimits(States.toLimits(BudgetSettings.DEFAULT));
+            Writer.Builder writer = new WriterKey(identity)
+                    .toWriter(Writer.Role.HOST).toBuilder()
+                            .setConfiguredLimits(States.toLimits(BudgetSettings.DEFAULT));
             DurableFiles.createSecretDirectory(directory);
             AccessFile.createForHost(List.of(AccessFile.Network.ofNew(PolicyChanges.replacePolicy(
-                            spec.createEmptyRecord(policy.asn()).toBuilder().addWriters(writer).build(),
+                            spec.createEmptyRecord(policy.asn()).toBuilder()
+                                    .addWriters(writer)
+                                    .build(),
                             policy,
                             System.currentTimeMillis()))))
                     .save(files.getAccessFile());
@@ -87,7 +90,8 @@ final class LightHost {
     private boolean isStale;
 
     /** Starts the host from {@code saved}, as if that were in its mirror's file. Its times count from {@code startNanos}. */
-    LightHost(Context context, Installation installation, @Nullable Directory saved, long startNanos) throws IOException {
+    LightHost(Context context, Installation installation, @Nullable Directory saved, long startNanos)
+            throws IOException {
         this.context = context;
         this.installation = installation;
         this.startNanos = startNanos;
@@ -163,7 +167,8 @@ final class LightHost {
         long ageMillis = TimeUnit.NANOSECONDS.toMillis(nowNanos - view.syncSendMonotonicNanos());
         isStale |= ageMillis >= LogView.USABLE_MILLIS;
         context.figures.raiseMaximum(Maximum.SYNC_AGE_MILLIS, ageMillis);
-        Map.Entry<Long, Long> missing = context.firstSightNanos.higherEntry(view.directory().getHeight());
+        Map.Entry<Long, Long> missing =
+                context.firstSightNanos.higherEntry(view.directory().getHeight());
         if (missing != null) {
             context.figures.raiseMaximum(
                     Maximum.PROPAGATION_MILLIS, TimeUnit.NANOSECONDS.toMillis(nowNanos - missing.getValue()));
@@ -182,15 +187,20 @@ final class LightHost {
 
     /** Commits an epoch with the same policy. That costs what any change does, and leaves the oracle's verdicts as they are. */
     CompletableFuture<?> submitChange(long dueNanos) {
-        return provers.getProvers().get(0).submitChange(PolicyChanges.requestEpoch()).handle((receipt, failure) -> {
-            if (failure == null) {
-                context.figures.addSample(Sample.CHANGE, TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - dueNanos));
-            } else {
-                context.figures.addCount(Sum.FAILED_CHANGES, 1);
-                context.figures.addWarning(WarningReader.normalizeText("a change failed: " + failure.getMessage()), 1);
-            }
-            return receipt;
-        });
+        return provers.getProvers()
+                .get(0)
+                .submitChange(PolicyChanges.requestEpoch())
+                .handle((receipt, failure) -> {
+                    if (failure == null) {
+                        context.figures.addSample(
+                                Sample.CHANGE, TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - dueNanos));
+                    } else {
+                        context.figures.addCount(Sum.FAILED_CHANGES, 1);
+                        context.figures.addWarning(
+                                WarningReader.normalizeText("a change failed: " + failure.getMessage()), 1);
+                    }
+                    return receipt;
+                });
     }
 
     /** Stops without draining the links, as in a crash. */

@@ -49,7 +49,11 @@ public final class LightHostWorker {
 
     /** {@code provisionedDirectory} has the directories of all of the lab's processes. */
     record Assignment(
-            FederationPlan.Size size, int workerIndex, int workerCount, String provisionedDirectory, String dataDirectory) {}
+            FederationPlan.Size size,
+            int workerIndex,
+            int workerCount,
+            String provisionedDirectory,
+            String dataDirectory) {}
 
     enum Step {
         ADMIT,
@@ -101,19 +105,23 @@ public final class LightHostWorker {
         List<Transport> logTransports = createTransports("light-log");
         List<Transport> linkTransports = createTransports("light-links");
         List<Policy> policies = plan.listLightPolicies(assignment.workerIndex, assignment.workerCount);
-        installations = mapInParallel(policies.size(), index -> Installation.create(
-                Path.of(assignment.dataDirectory, Integer.toString(index)),
-                policies.get(index),
-                secrets.getSpec(policies.get(index).asn()),
-                logTransports.get(index % logTransports.size()),
-                linkTransports.get(index % linkTransports.size())));
+        installations = mapInParallel(
+                policies.size(),
+                index -> Installation.create(
+                        Path.of(assignment.dataDirectory, Integer.toString(index)),
+                        policies.get(index),
+                        secrets.getSpec(policies.get(index).asn()),
+                        logTransports.get(index % logTransports.size()),
+                        linkTransports.get(index % linkTransports.size())));
         List<Policy> customers = new ArrayList<>(plan.topology.getMemberPolicies());
         Collections.shuffle(customers);
         links = customers.stream()
                 .filter(policy -> policy.providers().length > 0)
                 .limit(MAX_LINK_COUNT)
                 .map(policy -> new TableLookups.Link(
-                        policy.asn(), policy.providers()[0], secrets.findLinkToken(policy.asn(), policy.providers()[0])))
+                        policy.asn(),
+                        policy.providers()[0],
+                        secrets.findLinkToken(policy.asn(), policy.providers()[0])))
                 .toList();
     }
 
@@ -197,7 +205,10 @@ public final class LightHostWorker {
                             federationKey,
                             installations.stream()
                                     .map(Installation::asn)
-                                    .map(asn -> context.secrets().getSpec(asn).deriveKeys(asn).createAdmission(asn))
+                                    .map(asn -> context.secrets()
+                                            .getSpec(asn)
+                                            .deriveKeys(asn)
+                                            .createAdmission(asn))
                                     .toList()))
                     .join();
         }
@@ -208,7 +219,8 @@ public final class LightHostWorker {
         try (RemoteLogClient operator = connectOperator()) {
             for (int index = 0; index < LISTING_COUNT; index++) {
                 sleepUntil(startNanos + TimeUnit.SECONDS.toNanos(seconds) * index / LISTING_COUNT);
-                operator.appendAll(Commands.listAsns(hosts.get(0).getDirectory(), federationKey, FIRST_LISTED_ASN + index))
+                operator.appendAll(
+                                Commands.listAsns(hosts.get(0).getDirectory(), federationKey, FIRST_LISTED_ASN + index))
                         .join();
             }
         }
@@ -257,11 +269,12 @@ public final class LightHostWorker {
         List<LightHost> shuffled = new ArrayList<>(hosts);
         Collections.shuffle(shuffled);
         for (LightHost host : shuffled.subList(0, (int) Math.ceil(TABLE_HOST_SHARE * hosts.size()))) {
-            pendingTasks.add(TableLookups.start(host, links, lookupCount, seconds).thenAccept(timelyCount -> {
-                figures.addCount(Sum.TABLE_HOSTS, 1);
-                figures.addCount(Sum.LOOKUPS, lookupCount);
-                figures.addCount(Sum.TIMELY_LOOKUPS, timelyCount);
-            }));
+            pendingTasks.add(
+                    TableLookups.start(host, links, lookupCount, seconds).thenAccept(timelyCount -> {
+                        figures.addCount(Sum.TABLE_HOSTS, 1);
+                        figures.addCount(Sum.LOOKUPS, lookupCount);
+                        figures.addCount(Sum.TIMELY_LOOKUPS, timelyCount);
+                    }));
         }
     }
 

@@ -69,10 +69,12 @@ final class SharedDirectories extends DirectoryBuilder {
     }
 
     private SharedSnapshot getSnapshot(ByteBuf firstChunk) {
-        ByteBuf prefix = Unpooled.copiedBuffer(firstChunk.slice(0, Math.min(PREFIX_LENGTH, firstChunk.readableBytes())));
+        ByteBuf prefix =
+                Unpooled.copiedBuffer(firstChunk.slice(0, Math.min(PREFIX_LENGTH, firstChunk.readableBytes())));
         synchronized (snapshotsByPrefix) {
             WeakReference<SharedSnapshot> known = snapshotsByPrefix.get(prefix);
-            SharedSnapshot snapshot = Objects.requireNonNullElseGet(known == null ? null : known.get(), SharedSnapshot::new);
+            SharedSnapshot snapshot =
+                    Objects.requireNonNullElseGet(known == null ? null : known.get(), SharedSnapshot::new);
             snapshotsByPrefix.put(prefix, new WeakReference<>(snapshot));
             return snapshot;
         }
