@@ -111,8 +111,7 @@ public record FederationReport(
         addTimeRows(lines);
         addCostRows(lines);
         addMachineRows(lines);
-        phases.forEach((name, figures) -> figures.sortWarnings().stream()
-                .limit(MAX_WARNING_COUNT)
+        phases.forEach((name, figures) -> listWarnings(figures).stream()
                 .forEach(warning -> lines.add(format("%s, %d times: %s", name, warning.getValue(), warning.getKey()))));
         List<String> failures = listFailures();
         failures.forEach(failure -> lines.add("FAILED " + failure));
@@ -120,6 +119,18 @@ public record FederationReport(
             lines.add("All phases passed");
         }
         return String.join("\n", lines);
+    }
+
+    /** Returns the most frequent warnings, and as many errors. */
+    private static List<Map.Entry<String, Long>> listWarnings(Figures figures) {
+        return Stream.concat(
+                        figures.sortWarnings().stream().limit(MAX_WARNING_COUNT),
+                        figures.sortWarnings().stream()
+                                .filter(warning -> warning.getKey().contains(" ERROR ")
+                                        || warning.getKey().startsWith("wrong"))
+                                .limit(MAX_WARNING_COUNT))
+                .distinct()
+                .toList();
     }
 
     private void addTimeRows(List<String> lines) {

@@ -289,12 +289,14 @@ public final class FederationRun {
 
     /** Each table has one more group of origins than the last, whose links the nodes lack. */
     private void runLoad(Phase phase, NodeLoad load, Figures figures, int tableSeconds) throws IOException {
-        int step = phase.compareTo(Phase.IDLE);
         IntPredicate isHealthy = asn -> phase != Phase.FAILURES || asn != plan.largestAsn;
         try (NodeLoad.Sessions sessions = load.openSessions(isHealthy)) {
-            sessions.addChurn(step, CHURN_PART_COUNT, parameters.seconds);
+            sessions.addChurn(
+                    List.of(Phase.CHANGES, Phase.TABLES, Phase.FAILURES).indexOf(phase) + 1,
+                    CHURN_PART_COUNT,
+                    parameters.seconds);
             if (tableSeconds > 0) {
-                sessions.addTables(NodeLoad.ORIGIN_GROUP_COUNT - Phase.FAILURES.compareTo(phase), tableSeconds);
+                sessions.addTables(NodeLoad.ORIGIN_GROUP_COUNT - (phase == Phase.TABLES ? 1 : 0), tableSeconds);
             }
             // The garbage of the preparation would otherwise pause the routers.
             System.gc();

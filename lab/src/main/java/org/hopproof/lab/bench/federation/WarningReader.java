@@ -14,7 +14,7 @@ import java.util.regex.Pattern;
 
 /** Counts the warnings that processes have appended to their output files. Not thread-safe. */
 final class WarningReader {
-    private static final Pattern WARNING = Pattern.compile("(?:WARN|ERROR) (.*)");
+    private static final Pattern WARNING = Pattern.compile("(?:WARN |(?=ERROR ))(.*)");
 
     /** A number, a fingerprint, or a name or address that ends in a number. */
     private static final Pattern VARIABLE = Pattern.compile("[\\w.:-]*\\d[\\w.:-]*");
