@@ -16,6 +16,7 @@ import org.hopproof.core.policy.Policy;
 import org.hopproof.http.api.ApiClient;
 import org.hopproof.lab.cluster.Lab;
 import org.hopproof.lab.cluster.LabOptions;
+import org.hopproof.lab.cluster.ProcessStatus;
 import org.hopproof.lab.topology.Topology;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -110,6 +111,20 @@ class ReplayCommandTest {
         assertThat(new ApiClient(lab.getProfile(2)).getPolicy().customers()).containsExactly(3);
     }
 
+    @Test
+    void killsAndRestartsTheNamedRelay() throws IOException {
+        List<ProcessStatus> before = lab.getProcesses();
+        CommandOutput output = runReplay(UPDATE.formatted(0, 2), """
+                {"time_ms": 0, "type": "kill", "target": "relay", "relay": 1, "duration_ms": 100}
+                """);
+        assertThat(output.status()).as(output.err()).isZero();
+        assertThat(lab.getProcesses())
+                .filteredOn(process ->
+                        before.stream().noneMatch(earlier -> earlier.pid().equals(process.pid())))
+                .singleElement()
+                .matches(process -> process.name().equals("relay-1") && process.pid() != null);
+    }
+
     @ParameterizedTest
     @CsvSource(
             delimiter = '|',
@@ -119,6 +134,8 @@ class ReplayCommandTest {
                 "{\"time_ms\": -1, \"type\": \"policy_change\", \"asn\": 1} | time_ms -1",
                 "{\"time_ms\": 0, \"type\": \"policy_change\", \"asn\": 1, \"add_provider\": [2]} | add_provider",
                 "{\"time_ms\": 0, \"type\": \"policy_change\", \"asn\": 9} | AS9 has no node",
+                "{\"time_ms\": 0, \"type\": \"kill\", \"target\": \"relay\"} | relay is missing",
+                "{\"time_ms\": 0, \"type\": \"kill\", \"target\": \"relay\", \"relay\": 2, \"duration_ms\": 1} | no relay-2",
                 "[1] | expected a JSON object, but found '1'"
             })
     void rejectsABadEventBeforeItSendsAnything(String event, String expectedMessage) throws IOException {

@@ -4,6 +4,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.hopproof.log.client.LogMirror;
 import org.hopproof.log.directory.Directory;
 import org.hopproof.log.directory.HostRoute;
 import org.hopproof.log.directory.RelayRecord;
@@ -69,7 +70,9 @@ final class RelayFailover {
         publishedRelays = relays;
         if (!Arrays.equals(relays, confirmedRelays)) {
             RelayRecord first = relays.length == 0 ? null : directory.findRelay(relays[0]);
-            selector = first != null && first.isShared() ? new RelaySelector(relays) : null;
+            // A relay refuses a new host until its own next sync, and in a general start its handshakes take as long.
+            long connectMillis = 2 * LogMirror.getIntervalMillis(directory.getHostCount());
+            selector = first != null && first.isShared() ? new RelaySelector(relays, connectMillis) : null;
             confirmedRelays = null;
             peers.substituteRelays = null;
         }

@@ -42,11 +42,13 @@ final class RelaySelector {
     private boolean isCutOff;
     private boolean isSearching;
 
-    RelaySelector(int[] initialRelays) {
+    /** A relay's silence counts only after {@code connectMillis}, unless it has been heard. */
+    RelaySelector(int[] initialRelays, long connectMillis) {
         preferredRelays = IntStream.of(initialRelays).boxed().toList();
         relays = initialRelays.clone();
         confirmedRelays = initialRelays;
         silenceMillis = new long[relays.length];
+        Arrays.fill(silenceMillis, -connectMillis);
     }
 
     /** Returns the relays to connect to. */

@@ -25,7 +25,7 @@ class RelaySelectorTest {
 
     private static final class Simulation {
         final State[] states = new State[RELAY_COUNT];
-        final RelaySelector selector = new RelaySelector(new int[] {0, 1});
+        RelaySelector selector = new RelaySelector(new int[] {0, 1}, 0);
         final Random random;
         List<Integer> candidates = List.of();
         int searchCount;
@@ -76,6 +76,19 @@ class RelaySelectorTest {
         Arrays.fill(simulation.states, State.RUNNING);
         assertThat(simulation.advanceTime(300_000)).isZero();
         assertThat(simulation.selector.getConfirmedRelays()).containsExactlyInAnyOrder(0, 1);
+    }
+
+    @Test
+    void slowFirstConnectionsCauseNoSearchAndDoNotDelayALaterOne() {
+        simulation.selector = new RelaySelector(new int[] {0, 1}, 10_000);
+        Arrays.fill(simulation.states, 0, 2, State.HUNG);
+        simulation.advanceTime(5_000);
+        assertThat(simulation.searchCount).isZero();
+
+        Arrays.fill(simulation.states, State.RUNNING);
+        simulation.advanceTime(TICK_MILLIS);
+        Arrays.fill(simulation.states, 0, 2, State.STOPPED);
+        assertThat(simulation.advanceTime(60_000)).isEqualTo(1_000);
     }
 
     @Test

@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Set;
 import org.hopproof.core.Labels;
 import org.hopproof.lab.cluster.Lab;
+import org.hopproof.lab.cluster.ProcessKind;
 import org.hopproof.lab.workload.ReplayEvent.Fault;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -40,6 +41,7 @@ final class ActiveFaults implements AutoCloseable {
         Lab lab = getLab();
         String name = switch (fault.target()) {
             case HOST_OF_ASN -> lab.getHostName(fault.asn());
+            case RELAY -> ProcessKind.RELAY.formatName(fault.relayIndex());
             case LOG_LEADER -> lab.awaitLogLeader();
             case LOG_FOLLOWER -> lab.findLogFollower().orElseThrow(() -> new IOException("no log follower is running"));
         };

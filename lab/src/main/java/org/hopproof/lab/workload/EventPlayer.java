@@ -21,6 +21,8 @@ import org.hopproof.formats.text.PolicyChange;
 import org.hopproof.formats.text.PolicyList;
 import org.hopproof.gateway.client.ClientProfile;
 import org.hopproof.http.api.ApiClient;
+import org.hopproof.lab.cluster.Lab;
+import org.hopproof.lab.cluster.ProcessKind;
 import org.hopproof.lab.workload.ReplayEvent.Change;
 import org.hopproof.lab.workload.ReplayEvent.Fault;
 
@@ -68,10 +70,14 @@ final class EventPlayer implements AutoCloseable {
         for (ReplayEvent event : events) {
             long endNanos = event.timeNanos();
             if (event instanceof Fault fault) {
-                target.requireLab("a " + Labels.format(fault.type()) + " event");
+                Lab lab = target.requireLab("a " + Labels.format(fault.type()) + " event");
                 endNanos += fault.durationNanos();
                 if (fault.target() == ReplayEvent.Target.HOST_OF_ASN) {
                     checkNode(event, fault.asn());
+                }
+                String relayName = ProcessKind.RELAY.formatName(fault.relayIndex());
+                if (fault.target() == ReplayEvent.Target.RELAY && !lab.hasProcess(relayName)) {
+                    throw new BadInputException("event " + event.index() + ": the lab has no " + relayName);
                 }
             } else if (event instanceof Change change) {
                 checkNode(event, change.asn());

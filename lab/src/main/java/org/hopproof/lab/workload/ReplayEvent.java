@@ -24,7 +24,8 @@ sealed interface ReplayEvent {
     enum Target {
         HOST_OF_ASN,
         LOG_LEADER,
-        LOG_FOLLOWER
+        LOG_FOLLOWER,
+        RELAY
     }
 
     int index();
@@ -33,8 +34,8 @@ sealed interface ReplayEvent {
 
     record Change(int index, long timeNanos, int asn, PolicyChange change) implements ReplayEvent {}
 
-    /** {@code asn} is 0 unless the target is a host. */
-    record Fault(int index, long timeNanos, Type type, Target target, int asn, long durationNanos)
+    /** {@code asn} is 0 unless the target is a host, and {@code relayIndex} unless it is a relay. */
+    record Fault(int index, long timeNanos, Type type, Target target, int asn, int relayIndex, long durationNanos)
             implements ReplayEvent {}
 
     static List<ReplayEvent> readFile(Path file, double speed) throws IOException {
@@ -55,7 +56,19 @@ sealed interface ReplayEvent {
         Target target =
                 Labels.parse(Target.class, "target", object.path("target").asText());
         int asn = target == Target.HOST_OF_ASN ? JsonValues.readAsn("asn", object.path("asn")) : 0;
-        return new Fault(index, timeNanos, type, target, asn, readNanos(object, "duration_ms", speed));
+        JsonNode relay = object.path("relay");
+        if (target == Target.RELAY && !(relay.isInt() && relay.intValue() >= 0)) {
+            throw new BadInputException(
+                    relay.isMissingNode() ? "relay is missing" : "relay " + relay + " is not an index from 0");
+        }
+        return new Fault(
+                index,
+                timeNanos,
+                type,
+                target,
+                asn,
+                target == Target.RELAY ? relay.intValue() : 0,
+                readNanos(object, "duration_ms", speed));
     }
 
     private static long readNanos(JsonNode object, String field, double speed) {
