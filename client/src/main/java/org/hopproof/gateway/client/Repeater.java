@@ -100,7 +100,8 @@ final class Repeater {
 
     void sendEncoded(boolean isAnnounce, long tag, long routeId, byte[] bytes, int start, int end) {
         budget.recordRequest(scheduler.tick);
-        int host = selectHost();
+        int slot = isAnnounce ? routes.findOrAddSlot(routeId) : NONE;
+        int host = isAnnounce && routes.leakSlots.get(slot) ? selectHoldingHost(slot) : selectHost();
         Request request = requests.addRequest(isAnnounce ? Kind.ANNOUNCE : Kind.VERIFY, routeId, bytes, start, end);
         request.tag = tag;
         request.sentTick = scheduler.tick;
@@ -109,9 +110,9 @@ final class Repeater {
         scheduler.activateRepeater(this);
         Request replaced = null;
         if (isAnnounce) {
-            request.slot = routes.findOrAddSlot(routeId);
-            replaced = releaseRoute(request.slot, host);
-            routes.requestIndices[request.slot] = (int) request.id;
+            request.slot = slot;
+            replaced = releaseRoute(slot, host);
+            routes.requestIndices[slot] = (int) request.id;
         }
         long replacedTag = replaced == null ? 0 : replaced.tag;
         sendRequest(request, host);
@@ -180,6 +181,15 @@ final class Repeater {
         return preferredHost;
     }
 
+    /** While the log is stale, only the host that has a leak can hold it across a repeated announcement. */
+    private int selectHoldingHost(int slot) {
+        int host = findOwnerHost(slot);
+        if (host == NONE && routes.requestIndices[slot] != NONE) {
+            host = requests.getRequest(routes.requestIndices[slot]).firstHost;
+        }
+        return host == NONE || hosts[host].getState() == HostState.DOWN ? selectHost() : host;
+    }
+
     /** Returns the best host outside {@code excludedMask} that is not down, or NONE. */
     private int findOtherHost(int excludedMask) {
         int best = NONE;
@@ -240,6 +250,7 @@ final class Repeater {
             return;
         }
         if (routes.owners[slot] == currentOwners[host]) {
+            routes.leakSlots.set(slot, isLeak(result));
             listener.onVerdictChange(routeId, result);
         } else if (routes.requestIndices[slot] != NONE) {
             Request request = requests.getRequest(routes.requestIndices[slot]);
@@ -269,9 +280,13 @@ final class Repeater {
         };
     }
 
+    private static boolean isLeak(Result result) {
+        return result.leakProven || result.leakHeld;
+    }
+
     /** Orders inconclusive results by their use to a router. */
     private static int rankResult(Result result) {
-        if (result.leakProven || result.leakHeld) {
+        if (isLeak(result)) {
             return 3;
         }
         return isWatched(result) ? 2 : isUnanswered(result) ? 0 : 1;
@@ -340,10 +355,12 @@ final class Repeater {
         listener.onResult(tag, result);
     }
 
-    /** A refused move leaves the route with its owner and its verdict, and is tried again. */
+    /** A move that is refused, or tells less than the owner might, leaves the route as it is and is tried again. */
     private void completeMove(Request request, int host, Result result) {
         long routeId = request.routeId;
-        if (result.verdict == Verdict.REFUSED && result.reason != Reason.MALFORMED_PATH) {
+        boolean mayReplace =
+                result.verdict != Verdict.REFUSED && (isLeak(result) || findOwnerHost(request.slot) == NONE);
+        if (!isConclusive(result) && !mayReplace) {
             removeRequest(request);
             hosts[host].withdraw(routeId);
             isCongested = true;
@@ -357,6 +374,7 @@ final class Repeater {
     private void settleRoute(int slot, int host, Result result) {
         boolean isWatched = isWatched(result);
         releaseRoute(slot, isWatched ? host : NONE);
+        routes.leakSlots.set(slot, isLeak(result));
         if (isWatched) {
             routes.owners[slot] = currentOwners[host];
         } else if (!isUnanswered(result)) {
@@ -457,6 +475,7 @@ final class Repeater {
         byte[] bytes = UpdateCodec.encodeUpdate(update, false);
         Request request = requests.addRequest(Kind.MOVE, routes.routeIds[slot], bytes, 0, bytes.length);
         request.slot = slot;
+        request.firstHost = host;
         routes.requestIndices[slot] = (int) request.id;
         scheduler.pendingMoveCount++;
         sendRequest(request, host);

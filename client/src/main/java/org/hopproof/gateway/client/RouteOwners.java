@@ -3,6 +3,7 @@ package org.hopproof.gateway.client;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.util.Arrays;
+import java.util.BitSet;
 
 /**
  * For each watched route of a session, the connection whose verdict stands and the request that is pending. A route keeps its
@@ -19,6 +20,9 @@ final class RouteOwners {
     int[] owners = new int[16];
     int[] requestIndices = new int[16];
     int slotCount;
+
+    /** The slots whose last result had a proven or a held leak. */
+    final BitSet leakSlots = new BitSet();
 
     private final Long2IntOpenHashMap slotsByRouteId = new Long2IntOpenHashMap();
     private final IntArrayList freeSlots = new IntArrayList();
@@ -54,6 +58,7 @@ final class RouteOwners {
     void removeSlot(int slot) {
         slotsByRouteId.remove(routeIds[slot]);
         owners[slot] = FREE;
+        leakSlots.clear(slot);
         freeSlots.add(slot);
     }
 }

@@ -148,6 +148,9 @@ public final class ReportFormat {
                 formatShare(computeAnsweredShare(traffic))));
         lines.add("    latency ms: " + formatPercentiles(traffic.decodeLatencyMicros()));
         lines.add("    misses: " + (traffic.misses().isEmpty() ? "none" : formatCounts(traffic.misses())));
+        if (traffic.stalledMissCount() > 0) {
+            lines.add(format("    of these while their load generator stalled: %,d", traffic.stalledMissCount()));
+        }
         if (!traffic.missesByTime().isEmpty()) {
             lines.add("    misses by second: " + formatCounts(countMissesBySecond(traffic)));
             lines.add("    most misses: " + describeWorstIntervals(traffic));

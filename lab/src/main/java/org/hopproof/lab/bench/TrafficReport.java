@@ -15,6 +15,7 @@ import org.hopproof.lab.workload.LoadReport;
  * @param passingShare the share that must be decided in time; 0 where the scenario itself causes misses
  * @param answeredInTimeCount results within the deadline, Unknown and refused included
  * @param newHopCount the distinct pairs of a verifier and a link on its paths
+ * @param stalledMissCount the misses whose load generator was itself behind its schedule for half of their deadline
  * @param misses counts by reason, with {@code late} for a decided verdict after the deadline
  * @param missesByTime the same counts for each 100 ms of their scheduled time, by its start in milliseconds
  * @param latencyMicros a compressed HdrHistogram of all results, from their scheduled times, accurate to 1%
@@ -28,6 +29,7 @@ public record TrafficReport(
         long answeredInTimeCount,
         long newHopCount,
         DistinctLinks distinctLinks,
+        long stalledMissCount,
         Map<String, Long> misses,
         Map<Integer, Map<String, Long>> missesByTime,
         byte[] latencyMicros) {
@@ -49,6 +51,7 @@ public record TrafficReport(
                 load.getAnsweredInTimeCount(),
                 traffic.plan().countDistinctHops(),
                 DistinctLinks.of(traffic.plan().collectLinks()),
+                load.getTimeline().countMissesInStalls(),
                 misses,
                 missesByTime,
                 encodeHistogram(load.getLatencyMicros()));
@@ -100,6 +103,7 @@ public record TrafficReport(
                 answeredInTimeCount + other.answeredInTimeCount,
                 newHopCount + other.newHopCount,
                 distinctLinks.merge(other.distinctLinks),
+                stalledMissCount + other.stalledMissCount,
                 Merges.mergeMaps(misses, other.misses, Long::sum),
                 new TreeMap<>(Merges.mergeMaps(
                         missesByTime,

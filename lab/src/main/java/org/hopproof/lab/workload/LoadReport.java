@@ -14,6 +14,9 @@ public final class LoadReport {
     public static final long DEADLINE_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
     private static final long MAX_LATENCY_MICROS = TimeUnit.HOURS.toMicros(1);
 
+    /** Well above the interval at which updates are sent. */
+    private static final long MIN_STALL_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+
     /** The results of one router. */
     public static final class RouterTotals {
         public long resultCount;
@@ -69,7 +72,10 @@ public final class LoadReport {
         return totalsByVerifier;
     }
 
-    void recordSendLag(long lagNanos, boolean isFirstUpdate) {
+    void recordSendLag(long dueNanos, long lagNanos, boolean isFirstUpdate) {
+        if (lagNanos >= MIN_STALL_NANOS) {
+            timeline.recordStall(dueNanos, dueNanos + lagNanos);
+        }
         maxSendLagNanos = Math.max(maxSendLagNanos, lagNanos);
         if (isFirstUpdate) {
             startDelayNanos = Math.max(0, lagNanos);

@@ -1,9 +1,11 @@
 package org.hopproof.lab.workload;
 
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import org.hopproof.core.Labels;
 import org.hopproof.core.verdict.Reason;
 
@@ -15,6 +17,15 @@ public final class MissTimeline {
 
     /** An interval belongs to an outage if more than one in this many of its updates missed. */
     private static final int OUTAGE_DIVISOR = 10;
+
+    /** An update's deadline lies within this many intervals from the start of its own. */
+    private static final int DEADLINE_INTERVAL_COUNT = 5;
+
+    /** Half of the deadline. */
+    private static final int MIN_STALL_MILLIS = 100;
+
+    /** The milliseconds, from the start of the run, in which the load generator itself did not run. */
+    private final BitSet stalledMillis = new BitSet();
 
     private int[] resultCounts = new int[256];
 
@@ -35,12 +46,33 @@ public final class MissTimeline {
         missCounts[interval * REASONS.length + reason.ordinal()] += isMiss ? 1 : 0;
     }
 
+    void recordStall(long startNanos, long endNanos) {
+        stalledMillis.set((int) (startNanos / 1_000_000), (int) (endNanos / 1_000_000));
+    }
+
+    /** Returns the misses of the intervals after whose start the load generator lost at least half of a deadline. */
+    public long countMissesInStalls() {
+        return IntStream.range(0, resultCounts.length)
+                .filter(interval -> stalledMillis
+                                .get(interval * INTERVAL_MILLIS, (interval + DEADLINE_INTERVAL_COUNT) * INTERVAL_MILLIS)
+                                .cardinality()
+                        >= MIN_STALL_MILLIS)
+                .mapToLong(this::countMisses)
+                .sum();
+    }
+
+    private long countMisses(int interval) {
+        return Arrays.stream(missCounts, interval * REASONS.length, (interval + 1) * REASONS.length)
+                .sum();
+    }
+
     private void resize(int intervalCount) {
         resultCounts = Arrays.copyOf(resultCounts, intervalCount);
         missCounts = Arrays.copyOf(missCounts, intervalCount * REASONS.length);
     }
 
     void addTimeline(MissTimeline other) {
+        stalledMillis.or(other.stalledMillis);
         resize(Math.max(resultCounts.length, other.resultCounts.length));
         for (int interval = 0; interval < other.resultCounts.length; interval++) {
             resultCounts[interval] += other.resultCounts[interval];
@@ -55,9 +87,7 @@ public final class MissTimeline {
         int longestCount = 0;
         int firstInterval = -1;
         for (int interval = 0; interval < resultCounts.length; interval++) {
-            long missCount = Arrays.stream(missCounts, interval * REASONS.length, (interval + 1) * REASONS.length)
-                    .sum();
-            if (OUTAGE_DIVISOR * missCount > resultCounts[interval]) {
+            if (OUTAGE_DIVISOR * countMisses(interval) > resultCounts[interval]) {
                 firstInterval = firstInterval < 0 ? interval : firstInterval;
                 longestCount = Math.max(longestCount, interval + 1 - firstInterval);
             } else if (resultCounts[interval] > 0) {

@@ -77,7 +77,7 @@ final class Sender implements Runnable {
         }
         long elapsedNanos = System.nanoTime() - startNanos;
         long[] dueNanos = updates.dueNanos;
-        report.recordSendLag(elapsedNanos - dueNanos[nextPosition], nextPosition == 0);
+        report.recordSendLag(dueNanos[nextPosition], elapsedNanos - dueNanos[nextPosition], nextPosition == 0);
         int burstEnd = nextPosition + Math.min(MAX_BURST_SIZE, endPosition - nextPosition);
         while (nextPosition < burstEnd && dueNanos[nextPosition] <= elapsedNanos) {
             sendUpdate(nextPosition++);

@@ -29,6 +29,7 @@ class BenchReportTest {
                 1_000 - lateCount,
                 1_500,
                 new DistinctLinks(0, new byte[0]),
+                0,
                 Map.of("late", lateCount),
                 Map.of(0, Map.of("late", lateCount)),
                 TrafficReport.encodeHistogram(latencies));

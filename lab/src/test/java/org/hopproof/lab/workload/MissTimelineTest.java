@@ -8,6 +8,21 @@ import org.junit.jupiter.api.Test;
 
 class MissTimelineTest {
     @Test
+    void countsOnlyTheMissesThatLostHalfOfTheirDeadlineToTheLoadGenerator() {
+        MissTimeline stalled = new MissTimeline();
+        stalled.recordStall(1_000_000_000, 1_120_000_000);
+        stalled.recordStall(2_000_000_000, 2_090_000_000);
+        for (long millis : new long[] {500, 900, 1_010, 1_200, 2_010}) {
+            stalled.recordResult(millis * 1_000_000, true, Reason.NONE);
+            stalled.recordResult(millis * 1_000_000, false, Reason.NONE);
+        }
+        MissTimeline merged = new MissTimeline();
+        merged.addTimeline(stalled);
+
+        assertThat(merged.countMissesInStalls()).isEqualTo(2);
+    }
+
+    @Test
     void outageSpansConsecutiveIntervalsOfMissesAndIgnoresRareOnes() {
         MissTimeline total = new MissTimeline();
         MissTimeline other = new MissTimeline();
