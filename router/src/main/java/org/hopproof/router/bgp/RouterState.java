@@ -57,13 +57,17 @@ final class RouterState implements EnforcedRouter {
         return CompletableFuture.runAsync(
                 () -> {
                     rules = newRules;
-                    mode = rules.getRouterMode(address);
+                    selectMode();
                     if (routes != null) {
                         routes.applyRules();
                     }
                     sendQueuedRoutes();
                 },
                 eventLoop);
+    }
+
+    private void selectMode() {
+        mode = sender != null && sender.isStrict ? rules.getStrictMode(address) : rules.getRouterMode(address);
     }
 
     @Override
@@ -138,6 +142,7 @@ final class RouterState implements EnforcedRouter {
         }
         verdictSession = session;
         sender = sessionSender;
+        selectMode();
         if (routes != null) {
             routes.returnedRoutes.setSender(sender);
         }
@@ -148,6 +153,7 @@ final class RouterState implements EnforcedRouter {
         if (session == verdictSession) {
             verdictSession = null;
             sender = null;
+            selectMode();
             if (routes != null) {
                 routes.returnedRoutes.setSender(null);
             }

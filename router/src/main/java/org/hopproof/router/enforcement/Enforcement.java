@@ -41,11 +41,11 @@ public final class Enforcement implements AutoCloseable {
     private static final Set<StateStatus> KNOWN_STATES =
             EnumSet.of(StateStatus.READY, StateStatus.NO_POLICY, StateStatus.STARTING, StateStatus.COMMITMENT_LOST);
 
+    /** @param isSuspended whether the host {@link #lacksSettings}, when its operator may have exempted any route */
+    private record Settings(EnforcementSettings stored, boolean isSuspended) {}
+
     private record AppliedRules(
-            EnforcementSettings settings,
-            EnforcementRules rules,
-            long firstExpiryMillis,
-            CompletableFuture<Void> completion) {}
+            Settings settings, EnforcementRules rules, long firstExpiryMillis, CompletableFuture<Void> completion) {}
 
     private final IntFunction<StateView> views;
     private final Clock clock;
@@ -98,16 +98,11 @@ public final class Enforcement implements AutoCloseable {
         return view.cached() == null || !view.logView().isSynced() || !KNOWN_STATES.contains(view.status());
     }
 
-    /** A host that {@link #lacksSettings} only reports, because its operator may have exempted any route. */
-    private static EnforcementSettings selectSettings(StateView view) {
-        EnforcementSettings settings = Objects.requireNonNullElse(view.cached(), NetworkState.getDefaultInstance())
-                .getEnforcement();
-        return lacksSettings(view)
-                ? settings.toBuilder()
-                        .setMode(EnforcementSettings.Mode.REPORT_ONLY)
-                        .clearRouterModes()
-                        .build()
-                : settings;
+    private static Settings selectSettings(StateView view) {
+        return new Settings(
+                Objects.requireNonNullElse(view.cached(), NetworkState.getDefaultInstance())
+                        .getEnforcement(),
+                lacksSettings(view));
     }
 
     public EnforcementRules readRules(int asn) {
@@ -118,7 +113,8 @@ public final class Enforcement implements AutoCloseable {
         return createRules(selectSettings(view));
     }
 
-    private EnforcementRules createRules(EnforcementSettings settings) {
+    private EnforcementRules createRules(Settings selected) {
+        EnforcementSettings settings = selected.stored();
         Map<String, Mode> routerModes = new HashMap<>();
         settings.getRouterModesMap().forEach((router, mode) -> routerModes.put(router, convertMode(mode)));
         return new EnforcementRules(
@@ -130,7 +126,8 @@ public final class Enforcement implements AutoCloseable {
                 settings.getExemptionsList().stream()
                         .map(Exemption::fromRule)
                         .filter(exemption -> exemption.computeExpiryMillis() > clock.getWallMillis())
-                        .toList());
+                        .toList(),
+                selected.isSuspended());
     }
 
     /** A mode of a later version only reports. */
@@ -140,7 +137,7 @@ public final class Enforcement implements AutoCloseable {
 
     /** Completes once the network's routers on this host follow its latest record. */
     public synchronized CompletableFuture<Void> updateRouters(int asn) {
-        EnforcementSettings settings = selectSettings(views.apply(asn));
+        Settings settings = selectSettings(views.apply(asn));
         AppliedRules applied = appliedRules.get(asn);
         if (applied != null
                 && applied.settings().equals(settings)

@@ -22,6 +22,7 @@ public final class EnforcementRules {
     private final Map<String, Mode> routerModes;
     private final int maxUnroutedPrefixes;
     private final List<Exemption> exemptions;
+    private final boolean isSuspended;
 
     /** An exemption is in the first map if it has a prefix, and otherwise in the second under one of its ASNs. */
     private final Map<PrefixKey, List<Exemption>> exemptionsByPrefix = new HashMap<>();
@@ -32,6 +33,17 @@ public final class EnforcementRules {
     /** {@code routerModes} overrides {@code mode} by router address. {@code exemptions} must not have expired. */
     public EnforcementRules(
             Mode mode, Map<String, Mode> routerModes, int maxUnroutedPrefixes, List<Exemption> exemptions) {
+        this(mode, routerModes, maxUnroutedPrefixes, exemptions, false);
+    }
+
+    /** @param isSuspended whether the rules may lack a change, so that only a strict session enforces them */
+    public EnforcementRules(
+            Mode mode,
+            Map<String, Mode> routerModes,
+            int maxUnroutedPrefixes,
+            List<Exemption> exemptions,
+            boolean isSuspended) {
+        this.isSuspended = isSuspended;
         this.mode = mode;
         this.routerModes = Map.copyOf(routerModes);
         this.maxUnroutedPrefixes = maxUnroutedPrefixes;
@@ -57,15 +69,20 @@ public final class EnforcementRules {
     }
 
     public Mode getMode() {
-        return mode;
+        return isSuspended ? Mode.REPORT_ONLY : mode;
     }
 
     public Mode getRouterMode(String address) {
+        return isSuspended ? Mode.REPORT_ONLY : getStrictMode(address);
+    }
+
+    /** Returns the mode of a router that must not fail open. */
+    public Mode getStrictMode(String address) {
         return routerModes.getOrDefault(address, mode);
     }
 
     public Map<String, Mode> getRouterModes() {
-        return routerModes;
+        return isSuspended ? Map.of() : routerModes;
     }
 
     public int getMaxUnroutedPrefixes() {

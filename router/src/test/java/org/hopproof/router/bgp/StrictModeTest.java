@@ -4,10 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.hopproof.formats.bgp.TestMessages.*;
 
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.hopproof.core.verdict.Reason;
 import org.hopproof.core.verdict.Result;
 import org.hopproof.core.verdict.Verdict;
+import org.hopproof.router.enforcement.EnforcementRules;
 import org.hopproof.router.enforcement.Mode;
 import org.hopproof.router.enforcement.RejectedRoute.Action;
 import org.hopproof.router.session.ManualVerifier;
@@ -60,6 +62,16 @@ class StrictModeTest extends BgpSessionTestBase {
         assertThat(reportReason(Reason.STALE_LOG)).isEmpty();
         assertThat(applyRules(verdicts, Mode.REPORT_ONLY, 9)).containsExactly(describeVerdict(3));
         assertThat(applyRules(verdicts, Mode.ENFORCE, 9)).containsExactly("-5 192.0.2.0/24");
+    }
+
+    @Test
+    void suspendedRulesAdmitNeitherALeakNorARouteThatWasNotEvaluated() {
+        state.applyRules(new EnforcementRules(Mode.ENFORCE, Map.of(), 9, List.of(), true))
+                .join();
+        candidates.send(ROUTE + LEAK);
+        assertThat(reportReason(Reason.STALE_LOG)).isEmpty();
+        reportVerdicts();
+        assertThat(verdicts.receiveMessages()).containsExactlyInAnyOrder(describeVerdict(1), REJECTION);
     }
 
     @Test

@@ -73,6 +73,7 @@ class EnforcementTest {
         view = createView(status, view.cached());
         waitUntil(() -> router.rules.getMode() == Mode.REPORT_ONLY);
         assertThat(router.rules.getRouterModes()).isEmpty();
+        assertThat(router.rules.getStrictMode(ROUTER)).isEqualTo(Mode.ENFORCE);
 
         view = createView(StateStatus.READY, view.cached());
         waitUntil(() -> router.rules.getMode() == Mode.ENFORCE);
