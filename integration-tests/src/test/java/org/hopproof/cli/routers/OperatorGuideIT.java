@@ -53,7 +53,7 @@ class OperatorGuideIT {
                 .containsOnlyOnce("established;")
                 .doesNotContain("VM warning");
         List<String> expectedBlocks = findBlocks(Files.readString(GUIDE), "output");
-        assertThat(expectedBlocks).anyMatch(block -> block.contains("unreachable"));
+        assertThat(expectedBlocks).anyMatch(block -> block.contains("[peer_64501"));
         assertThat(output)
                 .containsPattern(expectedBlocks.stream()
                         .map(block -> Pattern.quote(block).replace("...", "\\E.*\\Q"))
