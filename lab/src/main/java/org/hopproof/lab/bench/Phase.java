@@ -355,6 +355,12 @@ final class Phase {
                                     ? Traffic.NORMAL_PASSING_SHARE
                                     : 0),
                     Share::merge);
+            if (condition == LoadCondition.LIVE_ONLY && run.parameters.spansContinents && requiresColdVerifiers) {
+                shares.merge(
+                        "in_time_at_the_physical_limit",
+                        DistanceLimit.computeShare(tracker.traffic, run.topology, roundTripMillis),
+                        Share::merge);
+            }
         }
         return shares;
     }

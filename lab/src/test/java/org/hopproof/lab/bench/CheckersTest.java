@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 import org.hopproof.core.path.Role;
 import org.hopproof.core.policy.Policy;
 import org.hopproof.core.verdict.Answer;
@@ -108,6 +109,24 @@ class CheckersTest {
                         createResult(Verdict.VALID, Answer.PROVIDER, 1),
                         TimeUnit.MILLISECONDS.toNanos(latencyMillis));
         assertThat(tracker.countTimelyDecisions(1).count()).isEqualTo(expectedCount);
+    }
+
+    /** The route is repeated each 100 ms. Only AS1 must be asked, and only once. */
+    @ParameterizedTest
+    @CsvSource({"199, 10", "200, 9", "320, 8"})
+    void distanceLimitCountsTheRoutesWhoseCustomersAnswerInTime(int roundTripMillis, long expectedCount) {
+        UpdatePlan plan = new UpdatePlan(
+                TOPOLOGY,
+                IntStream.generate(() -> 2).limit(10).toArray(),
+                new int[10],
+                (index, update) -> PLAN.readUpdate(0, update));
+
+        Share share = DistanceLimit.computeShare(
+                Traffic.of("test", plan, Operation.ANNOUNCE, 1),
+                TOPOLOGY,
+                (verifier, asn) -> asn == 1 ? roundTripMillis : 10_000);
+
+        assertThat(share).isEqualTo(new Share(expectedCount, 10, 0, 1));
     }
 
     @Test
