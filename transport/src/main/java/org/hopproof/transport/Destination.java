@@ -42,6 +42,7 @@ final class Destination {
     final int hostIndex;
     final AttemptRing attempts = new AttemptRing();
     final LateReplyDetector lateReplyDetector = new LateReplyDetector();
+    final PeakDelay peakDelay = new PeakDelay();
     final OutstandingProbes probes = new OutstandingProbes();
     Peer peer;
 

@@ -10,7 +10,7 @@ import org.hopproof.core.proof.Proofs;
  * answer for the whole directory, so a length shows a relay only their number.
  *
  * <p>Either list, except a probe, is followed by a time on the prover's monotonic clock: the current time after replies, and the
- * message's expiry after questions.
+ * message's expiry after questions. A question message then ends with its send time on the querier's clock.
  */
 final class Messages {
     static final int QUESTION_LENGTH = Integer.BYTES + Question.LENGTH;
@@ -23,7 +23,13 @@ final class Messages {
     /** 1 while the host is not ready, so that a querier prefers a standby; else 0. */
     static final int IS_WARMING_UP = 3;
 
-    static final int REPLY_HEADER_LENGTH = 4;
+    /** The send time of a question message in the first reply to it, and otherwise {@link #NO_TIME}. */
+    static final int ECHOED_TIME = 4;
+
+    /** No send time is even. */
+    static final int NO_TIME = 0;
+
+    static final int REPLY_HEADER_LENGTH = 8;
 
     /** Follows the question's id (32 bits): the length of the opening, or a {@link Refusal}'s ordinal (16 bits). */
     static final int OUTCOME = 4;

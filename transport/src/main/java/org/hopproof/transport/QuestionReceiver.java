@@ -40,7 +40,7 @@ final class QuestionReceiver {
     }
 
     /** Handles the opened question message in the codec's buffer, and returns the number of questions. */
-    int receiveQuestions(Peer peer, ByteBuf header, int length) {
+    int receiveQuestions(Peer peer, ByteBuf header, int messageLength) {
         Directory directory = peers.getDirectory();
         ReplyWriter writer = new ReplyWriter(
                 peer,
@@ -50,6 +50,8 @@ final class QuestionReceiver {
         // The message goes out even if it stays empty, which shows the querier that this host is up.
         writer.openMessage();
         byte[] content = loop.buffers.codec.plaintext;
+        int length = messageLength - Messages.TIME_LENGTH;
+        writer.echoedTime = length < 0 ? Messages.NO_TIME : Messages.readTime(content, messageLength);
         if (!Messages.hasTime(length, Messages.QUESTION_LENGTH)
                 || !PeerClock.isValid(Messages.readTime(content, length), loop.readExpiryClock())) {
             flushReplies();
@@ -109,6 +111,7 @@ final class QuestionReceiver {
         private final int remoteRelay;
         private int replyLength;
         private int length;
+        private int echoedTime = Messages.NO_TIME;
 
         ReplyWriter(Peer peer, int querierSlot, int localRelay, int remoteRelay) {
             replyLength = Messages.getReplyLength(peers.getDirectory().getSize());
@@ -175,6 +178,8 @@ final class QuestionReceiver {
                 content[Messages.ACCESS_MILLIS] =
                         (byte) Math.min(link.getRoundTripMillis(), Messages.MAX_ACCESS_MILLIS);
                 content[Messages.IS_WARMING_UP] = (byte) (warmUpState.getAsBoolean() ? 1 : 0);
+                INT.set(content, Messages.ECHOED_TIME, echoedTime);
+                echoedTime = Messages.NO_TIME;
                 ByteBuf frame = loop.buffers.codec.sealReplies(
                         session, querierSlot, content, Messages.appendTime(content, length, loop.readExpiryClock()));
                 Frames.setTarget(frame, Frames.REPLIES, loop.slot, hostIndex, querierSlot, remoteRelay);

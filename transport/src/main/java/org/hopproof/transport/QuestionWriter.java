@@ -120,8 +120,10 @@ final class QuestionWriter {
 
     private void sendContent(
             Destination destination, Session session, RelayLinks.RelayLink link, int remoteRelay, int length) {
-        ByteBuf frame = loop.buffers.codec.sealQuestions(
-                session, destination.peer.keyHint, loop.slot, loop.buffers.questions, length);
+        byte[] content = loop.buffers.questions;
+        int contentLength = Messages.appendTime(content, length, loop.readExpiryClock() | 1);
+        ByteBuf frame =
+                loop.buffers.codec.sealQuestions(session, destination.peer.keyHint, loop.slot, content, contentLength);
         Frames.setTarget(
                 frame, Frames.QUESTIONS, loop.slot, destination.hostIndex, destination.targetSlot++, remoteRelay);
         link.sendFrame(loop.eventLoop, destination.hostIndex, frame);

@@ -97,7 +97,10 @@ final class RelayedSender implements QuestionSender {
         return pending.getIncompleteCount() == 0 ? 0 : delays.getAdmissionMillis();
     }
 
-    /** Returns the healthiest, then a ready one, then the nearest, of the prover's hosts outside the mask {@code askedSlots}. */
+    /**
+     * Returns the healthiest, then a ready one, then the fastest to reply, of the prover's hosts outside the mask {@code askedSlots}.
+     * It probes those that are worse than usual, so that the questions can return.
+     */
     private @Nullable Destination chooseDestination(Directory directory, int proverIndex, int askedSlots) {
         Destination best = null;
         int bestRank = Integer.MAX_VALUE;
@@ -108,10 +111,11 @@ final class RelayedSender implements QuestionSender {
             if (candidate != null) {
                 Health health = candidate.peer.getHealth();
                 boolean isWarmingUp = candidate.peer.isWarmingUp();
+                int delayMillis = candidate.peakDelay.getMillis(loop.getPassMillis());
                 int rank = health.ordinal() << 17
                         | (isWarmingUp ? 1 << 16 : 0)
-                        | candidate.peer.getRoundTripMillis() / NEAR_MILLIS;
-                if (health != Health.HEALTHY || isWarmingUp) {
+                        | (candidate.peer.getRoundTripMillis() + delayMillis) / NEAR_MILLIS;
+                if (health != Health.HEALTHY || isWarmingUp || delayMillis > 0) {
                     probeIfDue(candidate);
                 }
                 if (health != Health.DOWN && rank < bestRank) {
@@ -267,6 +271,13 @@ final class RelayedSender implements QuestionSender {
                 repeatAttempts(destination, id -> true, false);
             }
             peer.clock.recordTime(peerMillis, ownMillis);
+        }
+        int echoedTime = (int) INT.get(content, Messages.ECHOED_TIME);
+        if (echoedTime != Messages.NO_TIME
+                && header.getInt(Frames.TARGET_RELAY) == destination.localRelay
+                && header.getInt(Frames.SOURCE_RELAY) == destination.remoteRelay) {
+            destination.peakDelay.addSample(
+                    loop.readExpiryClock() - echoedTime - peer.getRoundTripMillis(), nowMillis);
         }
         // A reply that its repetition on another route has overtaken speaks against its own route.
         if (isEmpty

@@ -10,10 +10,10 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 import org.hopproof.core.verdict.Reason;
 import org.hopproof.log.directory.Directory;
-import org.hopproof.net.KnownIssue;
 import org.hopproof.net.Polling;
 import org.hopproof.relay.link.Frames;
 import org.hopproof.transport.TransportFixture.TestHost;
@@ -88,32 +88,46 @@ class LateProverTest {
         }
     }
 
-    /** The test reports the delay, so the round trips of both hosts stay equal, as they do for the first seconds. */
+    /** Pings are not delayed, so the reported round trips of both hosts stay equal, as they do for the first seconds. */
     @Test
-    @KnownIssue
-    void questionsLeaveALateHostForItsTimelyStandby() throws Exception {
+    void questionsLeaveALateHostForItsTimelyStandbyAndReturn() throws Exception {
+        ScheduledExecutorService delayer = Executors.newSingleThreadScheduledExecutor();
         try (TransportFixture fixture = new TransportFixture(1)) {
             TestHost querier = fixture.startHost(QUERIER, 0);
             TestHost lateHost = fixture.startHost(2, 0);
             querier.warmUp(2);
             TestHost standby = fixture.startHost(2, 0);
             Polling.waitUntil(() -> querier.endpoint.peers.findPeer(standby.getHostIndex()) != null);
-            CompletableFuture<Integer> lateAttemptCount = new CompletableFuture<>();
+            lateHost.filter = (relay, frame) -> {
+                if (frame[Frames.TYPE] != Frames.QUESTIONS) {
+                    return List.of(frame);
+                }
+                delayer.schedule(() -> lateHost.injectFrames(0, List.of(frame)), DELAY_MILLIS, TimeUnit.MILLISECONDS);
+                return List.of();
+            };
 
-            querier.endpoint.executeOnFirstLoop(loop -> {
-                RelayedSender sender = new RelayedSender(loop, querier.endpoint.peers);
-                Directory directory = querier.endpoint.peers.getDirectory();
-                Destination destination =
-                        sender.getDestination(querier.endpoint.peers.findPeer(lateHost.getHostIndex()));
-                querier.endpoint.peers.findPeer(standby.getHostIndex()).recordReply(false);
-                sender.delays.addDelaySample(destination, 220, loop.getPassMillis() - 1_000);
-                sender.delays.addDelaySample(destination, 220, loop.getPassMillis());
-                sender.sendQuestion(directory, directory.findIndex(2), new Question(), 0);
-                lateAttemptCount.complete(destination.attempts.getSize());
-            });
+            // The questions of one try span five late replies, each of which shows that the host is up.
+            Polling.waitUntil(() -> isAskedAlone(querier, standby, lateHost, 5 * DELAY_MILLIS / 10));
 
-            assertThat(lateAttemptCount.join()).isZero();
+            lateHost.filter = (relay, frame) -> List.of(frame);
+            Polling.waitUntil(() -> isAskedAlone(querier, lateHost, standby, 1));
+        } finally {
+            delayer.shutdownNow();
         }
+    }
+
+    /** Returns whether {@code host} answers {@code questionCount} questions, 10 ms apart, while {@code other} receives none. */
+    private static boolean isAskedAlone(TestHost querier, TestHost host, TestHost other, int questionCount) {
+        host.receivedSubjects.clear();
+        other.receivedSubjects.clear();
+        for (int subject = 0; subject < questionCount; subject++) {
+            LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(10));
+            if (!querier.fetchOutcome(host.asn, subject).equals(answered(subject))
+                    || !other.receivedSubjects.isEmpty()) {
+                return false;
+            }
+        }
+        return true;
     }
 
     @Test
