@@ -54,10 +54,7 @@ final class RelayLinks {
     /** A relay that was heard this recently is not the cause of a timeout. */
     private static final int RECENT_MILLIS = Timing.RETRY_MILLIS / 2;
 
-    /** Bounds the packets that a relay gets from each host. A link with a round trip under 1 ms does not wait. */
-    private static final int WRITE_INTERVAL_MILLIS = 4;
-
-    /** In each direction: the write interval, and the polls of two relays and a host, twice over. */
+    /** In each direction, the longest poll intervals of two relays and a host. */
     private static final int BATCHING_MILLIS = 48;
 
     private static final int LOOKUP_FLOW_ID = -2;
@@ -429,7 +426,6 @@ final class RelayLinks {
         private boolean checkResponsive() {
             silentTickCount = tickFrameCount == getReceivedFrameCount() ? silentTickCount + 1 : 0;
             tickFrameCount = getReceivedFrameCount();
-            setWriteInterval(getRoundTripMillis() > 0 ? WRITE_INTERVAL_MILLIS : 0);
             if (slot == 0 && silentTickCount == 1) {
                 sendPing();
             }

@@ -158,11 +158,6 @@ public abstract class Link extends ChannelInboundHandlerAdapter {
         outbox.flushFrames();
     }
 
-    /** Lets frames collect for up to {@code millis} after a write. Only for a link that its own event loop alone fills. */
-    protected final void setWriteInterval(int millis) {
-        outbox.setWriteInterval(TimeUnit.MILLISECONDS.toNanos(millis));
-    }
-
     /** Returns the ping's number, for {@link #hasPong}. */
     public final int sendPing() {
         sendControl(Frames.createHeader(Frames.PING).setInt(Frames.SOURCE_HOST, readMicros()));

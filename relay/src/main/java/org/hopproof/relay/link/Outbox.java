@@ -41,7 +41,7 @@ final class Outbox {
         @Override
         public void run() {
             for (int index = 0; index < outboxes.size(); index++) {
-                outboxes.get(index).endPass();
+                outboxes.get(index).startFlush();
             }
             outboxes.clear();
         }
@@ -72,8 +72,6 @@ final class Outbox {
     private boolean isFlushPending;
     private boolean isFlushing;
     private boolean isClosed;
-    private long writeIntervalNanos;
-    private long nextWriteNanos;
 
     Outbox(Channel channel, QueueBudget budget) {
         this.channel = channel;
@@ -151,25 +149,6 @@ final class Outbox {
             openChunk.writeBytes(frame, offset, length);
             offset += length;
         }
-    }
-
-    /** Sets the least time between the writes of small batches. Only for an outbox that one event loop owns and fills. */
-    void setWriteInterval(long nanos) {
-        writeIntervalNanos = nanos;
-    }
-
-    private void endPass() {
-        if (writeIntervalNanos > 0) {
-            long nowNanos = channel.eventLoop().ticker().nanoTime();
-            long delayNanos = Math.min(Math.max(0, nextWriteNanos - nowNanos), writeIntervalNanos);
-            nextWriteNanos = nowNanos + delayNanos + writeIntervalNanos;
-            if (delayNanos > 0) {
-                // The flush stays pending meanwhile, so no further pass gets here.
-                channel.eventLoop().schedule(flushTask, delayNanos, TimeUnit.NANOSECONDS);
-                return;
-            }
-        }
-        startFlush();
     }
 
     private void startFlush() {
