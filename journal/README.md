@@ -64,6 +64,7 @@ the [manual](../docs/README.md) describes the present.
 - [relay-bandwidth](relay-bandwidth.md): A relay's shared window, grants and refusals. It replaces the design of lookup-overload.md.
 - [relay-failover](relay-failover.md): Replacing silent relays, reports in place of probes, sessions at first use, and the size of the store.
 - [pacing](pacing.md): One rule for the poll interval, and why pacing caused none of three missed goals.
+- [live-questions](live-questions.md): A trace of where a live question waits, and the physical limit between continents.
 - [bytes-and-threads](bytes-and-threads.md): The cost of links, streams, the relay's lookup and the load generator; JVM options that failed.
 - [client-send-rate](client-send-rate.md): A flood of known paths, and the client's limit.
 
@@ -293,7 +294,7 @@ the [manual](../docs/README.md) describes the present.
 - [late-append-after-old-disk](bug-late-append-after-old-disk.md): An append from before a restart on an old disk replaced a later acknowledged policy.
 - [late-fetch-undoes-mode](bug-late-fetch-undoes-mode.md): After a `move`, a failed second fetch of the enforcement settings suspended the mode that the operator had just set.
 - [late-first-charge](bug-late-first-charge.md): The collusion benchmark counted a subject's late first charge as a second one.
-- [late-host-preferred-to-standby](bug-late-host-preferred-to-standby.md): Questions stay for about 4 s at a first host whose links have become slow, although its standby is healthy.
+- [late-host-preferred-to-standby](bug-late-host-preferred-to-standby.md): Questions stayed for about 4 s at a first host whose links had become slow, although its standby was healthy.
 - [late-host-revives-lost-commitment](bug-late-host-revives-lost-commitment.md): After a forced recovery, a host that returned late applied half of a lost change, or replaced a later one.
 - [late-hosts-share-limit-unfairly](bug-late-hosts-share-limit-unfairly.md): One late host could take the whole limit of late hosts, and refused questions never reached its standby.
 - [late-miss-uses-up-retry](bug-late-miss-uses-up-retry.md): A watched route never got a live answer if its lookups took over 925 ms to miss.

@@ -10,7 +10,7 @@ They had nine constants. They were the suspect for three missed goals: a twentie
 `PollInterval` is 0 while a loop has been busy for under a quarter of the last 32 ms, and rises linearly to 4 ms at full load. A loop with a task or a backlog never pauses.
 A longer interval lowers the busy share, so it settles by itself. The time in which a loop waits for a core counts as busy, so loops also batch more on a crowded machine.
 
-The host's write interval of 4 ms to a distant relay stays. [relays.md](relays.md) has the load behind it, on many machines, which was not repeated.
+The host's write interval of 4 ms to a distant relay stayed at first, and was [deleted after a trace](live-questions.md).
 The relay's wait for each ready socket is gone. With `bench relays --hosts 800 --relays 2` at 30,000 live questions/s, the relays used 1.26 cores in place of 1.20, the median fell from 15.6 to 6.0 ms,
 and the p99.9 from 44 to 15 ms. At 7,000/s the p99.9 was 28 ms against 7, with equal medians. That is one run each on a loaded machine, and the new build also has commitment format 2.
 

@@ -276,8 +276,7 @@ final class RelayedSender implements QuestionSender {
         if (echoedTime != Messages.NO_TIME
                 && header.getInt(Frames.TARGET_RELAY) == destination.localRelay
                 && header.getInt(Frames.SOURCE_RELAY) == destination.remoteRelay) {
-            destination.peakDelay.addSample(
-                    loop.readExpiryClock() - echoedTime - peer.getRoundTripMillis(), nowMillis);
+            destination.peakDelay.addSample(loop.readExpiryClock() - echoedTime - peer.getRoundTripMillis(), nowMillis);
         }
         // A reply that its repetition on another route has overtaken speaks against its own route.
         if (isEmpty

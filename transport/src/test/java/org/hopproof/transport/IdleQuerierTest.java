@@ -32,7 +32,8 @@ class IdleQuerierTest {
                     .as("the warm-up flag of the stopping host at the querier")
                     .isTrue();
 
-            // One task sends and counts, since a standby that is slow on a busy machine causes a retry at the other host.
+            // One task sends and counts, since a standby that is slow on a busy machine causes a retry at the other
+            // host.
             CompletableFuture<List<Integer>> attemptCounts = new CompletableFuture<>();
             querier.endpoint.executeOnFirstLoop(loop -> {
                 PeerTable peers = querier.endpoint.peers;
