@@ -69,10 +69,14 @@ abstract class MemberTestBase {
     }
 
     /** An argument that begins with {@code @} is a path under the test's directory. */
-    CommandOutput tryRun(String command) {
-        return CommandOutput.runCommand(Stream.of(command.split(" "))
+    Object[] resolveArguments(String command) {
+        return Stream.of(command.split(" "))
                 .map(word -> word.startsWith("@") ? root.resolve(word.substring(1)) : word)
-                .toArray());
+                .toArray();
+    }
+
+    CommandOutput tryRun(String command) {
+        return CommandOutput.runCommand(resolveArguments(command));
     }
 
     /** Returns the standard output and error. */

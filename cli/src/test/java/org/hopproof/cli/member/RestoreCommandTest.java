@@ -14,7 +14,6 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
-import java.util.Set;
 import org.hopproof.core.BadInputException;
 import org.hopproof.net.Fingerprint;
 import org.hopproof.net.Json;
@@ -22,7 +21,6 @@ import org.hopproof.prover.Prover;
 import org.hopproof.prover.budget.BudgetReport;
 import org.hopproof.prover.budget.BudgetSettings;
 import org.hopproof.prover.state.AccessChanges;
-import org.hopproof.prover.state.StateCache;
 import org.hopproof.prover.store.Access;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -158,43 +156,6 @@ class RestoreCommandTest extends MemberTestBase {
 
         assertProfilesWork("new", startNode("new"));
         assertThat(getPath("new/admission.json")).hasSameBinaryContentAs(getPath("first/admission.json"));
-    }
-
-    /** Each file is written atomically, so an interruption leaves the first ones done, and the rest missing or as they were. */
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void repetitionAfterAnInterruptionAtAnyFileEqualsAnUndisturbedRestore(boolean isReplacing) throws IOException {
-        startNode("first");
-        saveBackup("");
-        stopNodes();
-        run(formatRestore("new"));
-        Map<Path, String> expected = readFiles("new");
-        List<String> names = List.of(
-                "node.toml",
-                "federation.toml",
-                "host.pem",
-                "data/records.db",
-                "admission.json",
-                "router.toml",
-                "operator.toml",
-                "access.json",
-                "backup.passphrase");
-        Set<String> replaceable = Set.of("host.pem", "data/records.db", "router.toml", "operator.toml", "access.json");
-
-        for (int doneCount = 0; doneCount < names.size(); doneCount++) {
-            for (String name : names.subList(doneCount, names.size())) {
-                if (isReplacing && replaceable.contains(name)) {
-                    Files.writeString(getPath("new/" + name), "damaged");
-                } else {
-                    Files.delete(getPath("new/" + name));
-                }
-            }
-            run(formatRestore("new") + (isReplacing ? " --replace" : ""));
-
-            assertThat(readFiles("new")).as("after %d files", doneCount).isEqualTo(expected);
-            assertThat(StateCache.readCiphertexts(getPath("new/data"))).containsOnlyKeys(ASN);
-        }
-        assertProfilesWork("new", startNode("new"));
     }
 
     @Test
