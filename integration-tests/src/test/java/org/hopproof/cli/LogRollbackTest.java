@@ -60,6 +60,39 @@ class LogRollbackTest extends OperatorTestBase {
         assertSealingIsDisabled();
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void revokedTokensBlocksAndLimitsHoldOnceTheLaterRecordIsBack(boolean hasConflict) throws Exception {
+        String revokedTokens = readTokens("first");
+        stopDaemons("first");
+        runAt("second", "budget block 64510");
+        runAt("second", "budget set --guess-limit 8");
+        runAt("second", "tokens rotate --overlap 0");
+        String tokens = readTokens("second");
+
+        rollBackLog();
+        if (hasConflict) {
+            startHosts("first");
+            assertThat(readTokens("first")).isEqualTo(revokedTokens);
+            runAt("first", "budget block 64511");
+            startDaemon("second");
+            waitForState("second", "conflict");
+            runAt("second", "conflict resolve --keep host");
+            waitForState("second", "ready");
+        } else {
+            startHosts("first", "second");
+        }
+
+        for (String host : new String[] {"first", "second"}) {
+            assertThat(readTokens(host)).isEqualTo(tokens).isNotEqualTo(revokedTokens);
+            var budget = readJson(host, "budget show");
+            assertThat(budget.get("blocked_queriers")).hasToString("[64510]");
+            assertThat(budget.findValue("guess_limit").asInt()).isEqualTo(8);
+            // Each record of a conflict may lack the other's charges.
+            assertThat(budget.get("status").asText()).isEqualTo(hasConflict ? "exhausted" : "open");
+        }
+    }
+
     @Test
     void hostWithoutAnyLostChangeDoesNotReplaceTheLaterPolicy() throws Exception {
         stopDaemons("first");

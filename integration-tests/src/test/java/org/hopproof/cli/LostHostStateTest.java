@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.util.concurrent.TimeUnit;
+import org.hopproof.lab.cluster.Polling;
 import org.hopproof.net.FileTrees;
+import org.hopproof.net.Json;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
@@ -59,7 +61,7 @@ class LostHostStateTest extends OperatorTestBase {
         changePrivateState("first");
         runAt("first", "tokens rotate --overlap 0");
         run("rotate keys --config @first/node.toml");
-        String tokens = runAt("first", "tokens export --format json");
+        String tokens = readTokens("first");
         stopDaemons("first");
         Files.createDirectory(root.resolve("second"));
         Files.copy(root.resolve("first/node.toml"), root.resolve("second/node.toml"));
@@ -71,7 +73,7 @@ class LostHostStateTest extends OperatorTestBase {
         startHosts("second");
 
         assertPrivateState("second");
-        assertThat(runAt("second", "tokens export --format json")).isEqualTo(tokens);
+        assertThat(readTokens("second")).isEqualTo(tokens);
     }
 
     @Test
@@ -157,7 +159,7 @@ class LostHostStateTest extends OperatorTestBase {
         assertThat(readMode("first")).isEqualTo("enforce");
     }
 
-    /** Shows that the delayed writes of the next two tests would apply without the later change. */
+    /** Shows that the delayed writes of the next tests would apply without the later change. */
     @Test
     void lateWriteAppliesIfNoChangeFollowedIt() throws Exception {
         interruptChange("first", "policy add --provider 64502");
@@ -178,6 +180,70 @@ class LostHostStateTest extends OperatorTestBase {
         proxy.releaseWrites().get(1, TimeUnit.MINUTES);
 
         assertPolicy("first", "[64501]", "[64509]");
+        assertThat(readJson("first", "status").get("epoch").asInt()).isOne();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"tokens rotate --overlap 0", "rotate credential operator", "rotate keys"})
+    void lateWriteDoesNotApplyAfterAnOldDiskAndAChangeOfSecrets(String rotation) throws Exception {
+        saveDisk("first");
+        interruptChange("first", "policy add --provider 64502");
+        restoreDisk("first");
+        startHosts("first");
+        String oldSecrets = readSecrets("first");
+        run(rotation
+                + (rotation.startsWith("rotate") ? " --config @first/node.toml" : " --profile @first/operator.toml"));
+        Polling.waitUntil(
+                "the new secrets", TIMEOUT, () -> !readSecrets("first").equals(oldSecrets));
+        String newSecrets = readSecrets("first");
+
+        proxy.releaseWrites().get(1, TimeUnit.MINUTES);
+        stopDaemons("first");
+        FileTrees.delete(root.resolve("first/data"));
+        startHosts("first");
+
+        assertPolicy("first", "[64501]", "[]");
+        assertThat(readSecrets("first")).isEqualTo(newSecrets);
+    }
+
+    /** Returns the link tokens, the operator's credential, with which it reads them, and the public keys. */
+    private String readSecrets(String host) throws IOException {
+        return readTokens(host)
+                + Files.readString(root.resolve(host + "/operator.toml"))
+                + Json.MAPPER
+                        .readTree(root.resolve(host + "/admission.json").toFile())
+                        .required("signing_key");
+    }
+
+    @Test
+    void lateRotationOfTokensDoesNotFollowALaterChange() throws Exception {
+        String tokens = readTokens("first");
+        interruptChange("first", "tokens rotate --overlap 0");
+        startHosts("first");
+        runAt("first", "budget block 64510");
+
+        proxy.releaseWrites().get(1, TimeUnit.MINUTES);
+
+        assertThat(readTokens("first")).isEqualTo(tokens);
+        assertThat(readJson("first", "budget show").get("blocked_queriers")).hasToString("[64510]");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"policy add --provider 64502", "policy add --customer 64508"})
+    void onlyHostsOldDiskDoesNotRepeatItsFailedChange(String failedChange) throws Exception {
+        interruptChange("first", failedChange);
+        FileTrees.copySecret(root.resolve("first/data"), root.resolve("first.disk"));
+        startHosts("first");
+        changePrivateState("first");
+        stopDaemons("first");
+
+        restoreDisk("first");
+        startHosts("first");
+        proxy.releaseWrites().get(1, TimeUnit.MINUTES);
+        runAt("first", "enforcement mode enforce");
+        runAt("first", "enforcement mode report-only");
+
+        assertPrivateState("first");
         assertThat(readJson("first", "status").get("epoch").asInt()).isOne();
     }
 

@@ -109,6 +109,10 @@ abstract class OperatorTestBase {
         return Json.MAPPER.readTree(output.out());
     }
 
+    String readTokens(String host) {
+        return runAt(host, "tokens export --format json");
+    }
+
     void addMember(String host, int asn, String providers) throws IOException {
         run("init --as " + asn + " --federation @log/federation.toml --directory @" + host + takeListenOptions());
         run("federation admit --federation @log/federation.toml @" + host + "/admission.json");

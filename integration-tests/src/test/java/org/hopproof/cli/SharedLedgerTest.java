@@ -69,6 +69,25 @@ class SharedLedgerTest extends OperatorTestBase {
     }
 
     @Test
+    void rollbackOfTheLogRefundsNoCharge() throws Exception {
+        saveDisk(LOG);
+        stopDaemons("first");
+        int subject = FIRST_SUBJECT;
+        while (waitForReply("querier", subject)) {
+            subject++;
+        }
+        int spentCount = readBudget("second", "spent_guess_count");
+        assertThat(spentCount).isPositive();
+
+        rollBackLog();
+        startHosts("second", "first", "querier");
+        stopDaemons("second");
+
+        assertThat(readBudget("first", "spent_guess_count")).isEqualTo(spentCount);
+        assertThat(waitForReply("querier", subject)).isFalse();
+    }
+
+    @Test
     void neighborThatBothHostsDiscloseCountsOnce() throws Exception {
         runAt("first", "policy add --provider 64502");
         runAt("first", "budget set --disclosure-limit 3");

@@ -21,6 +21,7 @@ import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 import org.hopproof.core.commitment.OwnCommitment;
 import org.hopproof.core.policy.Policy;
 import org.hopproof.log.client.LogMirror;
@@ -32,10 +33,12 @@ import org.hopproof.log.register.Transaction;
 import org.hopproof.prover.ProverFixture.Reply;
 import org.hopproof.prover.ProverFixture.TestHost;
 import org.hopproof.prover.ProverStatus.State;
+import org.hopproof.prover.budget.BudgetSettings;
 import org.hopproof.prover.state.AccessChanges;
 import org.hopproof.prover.state.Change;
 import org.hopproof.prover.state.ChangeFailedException;
 import org.hopproof.prover.state.HostChanges;
+import org.hopproof.prover.state.Ledgers;
 import org.hopproof.prover.state.PolicyChanges;
 import org.hopproof.prover.state.States;
 import org.hopproof.prover.store.Access;
@@ -43,6 +46,8 @@ import org.hopproof.transport.Question;
 import org.hopproof.transport.Refusal;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** AS1 runs on two hosts, which know of each other only through its record. */
 class StandbyTest extends ProverTestBase {
@@ -237,6 +242,115 @@ class StandbyTest extends ProverTestBase {
                 .as("the retired key signs after a rollback")
                 .hasSize(2);
         waitUntil(() -> Arrays.equals(loadAdmission(second).signingKey(), keys.getSigningKey()));
+    }
+
+    @Test
+    void keyRotationGetsItsEpochWhileChangesAlternateBetweenTheHosts() {
+        first.applyChange(1, AccessChanges.rotateKeys(NetworkKeys.generate()));
+        second.syncLog();
+        for (int step = 0; step < 7; step++) {
+            (step % 2 == 0 ? second : first)
+                    .getProver(1)
+                    .setPolicy(withProviders(1, 10 + step))
+                    .join();
+            fixture.advanceClock(Duration.ofSeconds(2));
+        }
+
+        // These 14 s exceed the rotation's delay of 10 to 12 s, so the next epoch counts as the rotation's.
+        first.getProver(1).setPolicy(withProviders(1, 3)).join();
+        assertThat(first.getProver(1).findRecord().getKeys().getIsEpochDue()).isFalse();
+    }
+
+    @Test
+    void acknowledgesEveryChangeOfABurstOfAllKindsAtThreeHosts() throws IOException {
+        List<TestHost> hosts = List.of(first, second, fixture.addStandby(first, 1));
+        List<CompletableFuture<?>> results = new ArrayList<>();
+        for (int index = 0; index < 24; index++) {
+            results.add(hosts.get(index % 3).getProver(1).submitChange(createAddition(index / 3 % 4, 100 + index)));
+        }
+
+        results.forEach(CompletableFuture::join);
+        for (TestHost host : hosts) {
+            host.syncLog();
+            assertThat(host.getProver(1).getPolicy())
+                    .isEqualTo(new Policy(
+                            1,
+                            asns(2, 100, 101, 102, 112, 113, 114),
+                            asns(103, 104, 105, 115, 116, 117),
+                            asns(106, 107, 108, 118, 119, 120)));
+            assertThat(host.getProver(1).getBudget().createReport().blockedQueriers())
+                    .containsExactlyInAnyOrder(109L, 110L, 111L, 121L, 122L, 123L);
+            assertThat(fixture.verifyReply(host.sendQuestion(1, 114))).isTrue();
+        }
+    }
+
+    /** @param listIndex 0 to 3 for providers, peers, customers and blocked queriers */
+    private static Change createAddition(int listIndex, int asn) {
+        if (listIndex == 3) {
+            return AccessChanges.setBlocked(asn, true);
+        }
+        return PolicyChanges.updatePolicy(
+                policy -> {
+                    int[][] lists = {policy.providers(), policy.peers(), policy.customers()};
+                    lists[listIndex] = IntStream.concat(IntStream.of(lists[listIndex]), IntStream.of(asn))
+                            .toArray();
+                    return new Policy(1, lists[0], lists[1], lists[2]);
+                },
+                null);
+    }
+
+    /** Asks {@code host} from a new querier about each of 200 subjects, and returns the guesses that are then spent. */
+    private int exhaustBudget(TestHost host, int firstSubject) {
+        host.syncLog();
+        int epoch = fixture.getLoggedEpoch(1);
+        for (int subject = firstSubject; subject < firstSubject + 200; subject++) {
+            int asn = subject;
+            waitUntil(() -> host.sendQuestion(asn, 1, epoch, asn, 0).refusal() != Refusal.UNAVAILABLE);
+        }
+        assertThat(host.sendQuestion(1, 2).refusal()).isEqualTo(Refusal.BUDGET_EXCEEDED);
+        return countSpentGuesses(host);
+    }
+
+    private static int countSpentGuesses(TestHost host) {
+        host.syncLog();
+        return host.getProver(1).getBudget().createReport().spentGuessCount();
+    }
+
+    @Test
+    void resetAtOneHostRefillsBothOnceAndARotationOfTokensRefillsNothing() {
+        int spentCount = exhaustBudget(first, 100);
+        assertThat(spentCount).isPositive();
+
+        second.applyChange(1, Ledgers.resetBudget());
+        assertThat(countSpentGuesses(first)).isZero();
+        assertThat(exhaustBudget(first, 300)).isEqualTo(spentCount);
+
+        second.applyChange(1, AccessChanges.rotateTokenKey(Duration.ZERO));
+        for (TestHost host : List.of(first, second)) {
+            assertThat(countSpentGuesses(host)).isEqualTo(spentCount);
+            assertThat(host.sendQuestion(1, 550).refusal()).isEqualTo(Refusal.BUDGET_EXCEEDED);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"empty disk", "old disk", "new standby"})
+    void hostThatLacksTheChargesHasNothingToPayOut(String cause) throws IOException {
+        byte[] oldCache = first.copyCache();
+        first.applyChange(1, Ledgers.resetBudget().andThen(AccessChanges.rotateTokenKey(Duration.ZERO)));
+        long token = first.getProver(1).getBudget().findLinkToken(2);
+        int spentCount = exhaustBudget(first, 100);
+
+        TestHost host = first;
+        if (cause.equals("new standby")) {
+            host = fixture.addStandby(first, 1);
+        } else {
+            host.restartFrom(cause.equals("old disk") ? oldCache : null);
+        }
+
+        assertThat(host.sendQuestion(1, 550).refusal()).isEqualTo(Refusal.BUDGET_EXCEEDED);
+        assertThat(host.getProver(1).getBudget().createReport().queriers())
+                .hasSize(spentCount / BudgetSettings.GUESSES_PER_CHARGE);
+        assertThat(host.getProver(1).getBudget().findLinkToken(2)).isEqualTo(token);
     }
 
     private static Admission loadAdmission(TestHost host) {
