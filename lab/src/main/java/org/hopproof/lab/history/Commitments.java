@@ -3,6 +3,7 @@ package org.hopproof.lab.history;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -28,10 +29,13 @@ import org.jspecify.annotations.Nullable;
 /**
  * What the operators' side of a history says about each epoch. An acknowledged epoch holds the acknowledged policy.
  * Any other may hold the policy of any attempt that was not acknowledged; citations narrow that choice, so all
- * verdicts must agree on it. A step of a host's clock can make a periodic epoch due, which repeats the policy. Not thread-safe.
+ * verdicts must agree on it. A large step of a host's clock can make a periodic epoch due, which repeats the policy. Not thread-safe.
  */
 final class Commitments implements PolicyHistory {
     static final int NEVER = Integer.MAX_VALUE;
+
+    /** A periodic epoch is due 3.5 days after the last epoch at the earliest. This leaves half a day for the run. */
+    private static final long MIN_EPOCH_STEP_MILLIS = Duration.ofDays(3).toMillis();
 
     private record Attempt(Policy policy, int sentMillis, int receivedMillis, int epoch) {}
 
@@ -41,7 +45,7 @@ final class Commitments implements PolicyHistory {
         /** In order of submission. The first is the initial policy. */
         final List<Attempt> attempts = new ArrayList<>();
 
-        /** Sorted. Each attempt creates at most one epoch, and each clock step two for each host. */
+        /** Sorted. Each attempt creates at most one epoch, and each large clock step two for each host. */
         final IntArrayList earliestEpochMillis = new IntArrayList();
 
         int firstClockStepMillis = NEVER;
@@ -84,7 +88,7 @@ final class Commitments implements PolicyHistory {
     private void addClockSteps(History history) {
         Placement placement = new Placement(history);
         List<Event.Fault> steps = history.getEvents(Event.Fault.class).stream()
-                .filter(fault -> fault.kind() == FaultKind.CLOCK_STEP)
+                .filter(fault -> Math.abs(fault.clockStepMillis()) >= MIN_EPOCH_STEP_MILLIS)
                 .toList();
         networks.forEach((asn, network) -> {
             long hostMask = placement.getNetworkMask(asn);

@@ -38,8 +38,14 @@ public sealed interface Event {
     /**
      * @param process a process name, or {@code *} for several log replicas
      * @param readyMillis when the fault was undone and the process was ready
+     * @param clockStepMillis the wall clock's offset during a {@link FaultKind#CLOCK_STEP}, and otherwise 0
      */
-    record Fault(FaultKind kind, String process, int startMillis, int readyMillis) implements Event {}
+    record Fault(FaultKind kind, String process, int startMillis, int readyMillis, long clockStepMillis)
+            implements Event {
+        public Fault(FaultKind kind, String process, int startMillis, int readyMillis) {
+            this(kind, process, startMillis, readyMillis, 0);
+        }
+    }
 
     /**
      * One attempt to set a network's policy.

@@ -8,6 +8,7 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
@@ -125,7 +126,7 @@ class HistoryCheckerTest {
     /** A step of 40 days makes the periodic epoch due, which repeats the policy. */
     @Test
     void periodicEpochAfterAClockStepIsNoViolation() throws IOException {
-        history.writeEvent(new Event.Fault(FaultKind.CLOCK_STEP, "host-0", 1_000, 5_000));
+        addClockStep("host-0", 1_000, Duration.ofDays(40));
         addResult(6_000, createValid(2));
         finalEpoch = 2;
 
@@ -134,7 +135,7 @@ class HistoryCheckerTest {
 
     @Test
     void periodicEpochWithAnotherPolicyBreaksP2() throws IOException {
-        history.writeEvent(new Event.Fault(FaultKind.CLOCK_STEP, "host-0", 1_000, 5_000));
+        addClockStep("host-0", 1_000, Duration.ofDays(40));
         addResult(6_000, createInvalid(2));
         finalEpoch = 2;
 
@@ -145,10 +146,25 @@ class HistoryCheckerTest {
     @CsvSource({"host-1, 1000, 2", "host-0, 7000, 2", "host-0, 1000, 4"})
     void clockStepExplainsNoEpochOfAnotherHostNoEarlierOneAndAtMostTwo(String process, int startMillis, int epoch)
             throws IOException {
-        history.writeEvent(new Event.Fault(FaultKind.CLOCK_STEP, process, startMillis, startMillis + 1_000));
+        addClockStep(process, startMillis, Duration.ofDays(-40));
         addResult(6_000, createValid(epoch));
 
         assertThat(findViolations()).contains(Promise.P2);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"PT1S", "PT1H", "-PT1H", "P2D"})
+    void smallClockStepExplainsNoEpoch(Duration step) throws IOException {
+        addClockStep("host-0", 1_000, step);
+        addResult(6_000, createValid(2));
+        finalEpoch = 2;
+
+        assertThat(findViolations()).contains(Promise.P2);
+    }
+
+    private void addClockStep(String process, int startMillis, Duration step) throws IOException {
+        history.writeEvent(
+                new Event.Fault(FaultKind.CLOCK_STEP, process, startMillis, startMillis + 4_000, step.toMillis()));
     }
 
     @Test

@@ -129,8 +129,16 @@ final class FaultPlayer {
         try {
             applyFault(fault, process, new SplittableRandom(fault.seed()));
         } finally {
-            history.writeEvent(new Event.Fault(fault.kind(), process, startMillis, history.getNowMillis()));
+            history.writeEvent(new Event.Fault(
+                    fault.kind(), process, startMillis, history.getNowMillis(), getClockStepMillis(fault)));
         }
+    }
+
+    private static long getClockStepMillis(Fault fault) {
+        SplittableRandom random = new SplittableRandom(fault.seed());
+        return fault.kind() == FaultKind.CLOCK_STEP
+                ? CLOCK_STEP_MILLIS[random.nextInt(CLOCK_STEP_MILLIS.length)] * (random.nextBoolean() ? 1 : -1)
+                : 0;
     }
 
     private void applyFault(Fault fault, String process, SplittableRandom random)
@@ -151,8 +159,7 @@ final class FaultPlayer {
             }
             case LOG_PARTITION -> partitionFromLog(process, durationMillis);
             case CLOCK_STEP -> {
-                long stepMillis =
-                        CLOCK_STEP_MILLIS[random.nextInt(CLOCK_STEP_MILLIS.length)] * (random.nextBoolean() ? 1 : -1);
+                long stepMillis = getClockStepMillis(fault);
                 lab.stepClock(process, stepMillis);
                 Thread.sleep(durationMillis);
                 lab.stepClock(process, -stepMillis);
