@@ -1,8 +1,12 @@
 package org.hopproof.promises;
 
+import java.io.BufferedReader;
 import java.io.IOException;
+import java.io.InputStreamReader;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.GeneralSecurityException;
 import java.time.Instant;
 import org.hopproof.promises.check.Fault;
 import org.hopproof.promises.check.History;
@@ -10,6 +14,7 @@ import org.hopproof.promises.check.Report;
 import org.hopproof.promises.check.Rotation;
 import org.hopproof.promises.client.Recorder;
 import org.hopproof.promises.history.HistoryFile;
+import org.hopproof.promises.relay.LyingRelays;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -51,6 +56,23 @@ public final class Main {
                             durationSeconds * 1000L,
                             () -> System.out.println("The load started at " + Instant.now()));
         }
+    }
+
+    @Command(
+            name = "lie",
+            description =
+                    "Runs a proxy on loopback for each relay of a federation that was created with RELAY_PROXIES=1."
+                            + " Each line of the input selects a lie: none, drop, delay, replay, fork, withhold or alter."
+                            + " Prints each lie when it first affects a response.")
+    void runLyingRelays(
+            @Option(names = "--federation", required = true, description = "The directory of 'federation create'.")
+                    Path directory)
+            throws IOException, GeneralSecurityException {
+        LyingRelays relays = new LyingRelays(directory, System.out::println);
+        relays.startProxies();
+        new BufferedReader(new InputStreamReader(System.in, StandardCharsets.UTF_8))
+                .lines()
+                .forEach(relays::setLie);
     }
 
     @Command(name = "check", description = "Checks a history against the promises. Exits with 1 after a violation.")

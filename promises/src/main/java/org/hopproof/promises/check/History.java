@@ -48,6 +48,8 @@ public final class History {
         new SpendingCheck(this, report).checkSpending();
         new RevocationCheck(this, propagation, report).checkRevocations(rotations);
         new WatchCheck(this, report).checkWatchedRoutes();
+        new HoldCheck(this, report).checkHolds();
+        WarmStartCheck.checkStarts(this, faults, report);
         new AvailabilityCheck(this, rotations, report).checkPeriods(faults);
         return report;
     }

@@ -49,6 +49,10 @@ final class ResultCheck {
             report.addViolation(
                     Promise.COVERAGE, "no peering's two ends answered the querier without tokens", Topology.OUTSIDER);
         }
+        report.addFigure("%,d overdue updates were repeated at another host"
+                .formatted(results.stream()
+                        .filter(result -> result.request() == Request.REPEAT)
+                        .count()));
         report.addFigure("%,d results: %,d valid, %,d with a proven leak; %,d citations, %,d proofs"
                 .formatted(
                         results.size(),

@@ -91,6 +91,9 @@ public final class Recorder {
                 Router router = member.routers.get(i);
                 readers.repeatTask(200, router::runConnection);
                 readers.repeatTask(2, router::writeFrames);
+                readers.repeatTask(100, () -> router.repeatAnnouncement(random));
+                Router next = member.routers.get((i + 1) % member.routers.size());
+                readers.repeatTask(20, () -> router.takeOverdueUpdates().forEach(next::sendUpdate));
                 ResumptionReader.startAll(readers, member.hosts.get(i), router, history);
             }
             for (Operator operator : member.operators) {

@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.hopproof.promises.client.StreamCodec.Update;
@@ -25,6 +26,7 @@ import org.jspecify.annotations.Nullable;
 /** A router's session on one host. One thread reads the connection and one writes it, so that a silent host blocks no sender. */
 final class Router {
     private static final int FAILOVER_TIMEOUT_MS = 600;
+    private static final int OVERDUE_MS = 50;
     private static final int SOCKET_TIMEOUT_MS = 2000;
     private static final int RESULT_TIMEOUT_MS = 10_000;
 
@@ -36,6 +38,7 @@ final class Router {
     private final ByteArrayOutputStream unsentFrames = new ByteArrayOutputStream();
     private @Nullable OutputStream output;
     private int nextRequestId;
+    private long overdueEndMs;
     private volatile long lastFrameMs = getTimeMs();
     private volatile boolean hasServingFlag;
 
@@ -59,9 +62,30 @@ final class Router {
             recordFailure(update, Result.DISCONNECTED);
             return;
         }
+        int routeId = update.request() == Request.ANNOUNCE ? routes.indexOf(update.path()) : nextRequestId;
         pendingUpdates.put(nextRequestId, update);
-        unsentFrames.writeBytes(StreamCodec.encodeRequest(nextRequestId++, update));
+        unsentFrames.writeBytes(StreamCodec.encodeRequest(nextRequestId++, routeId, update));
         notifyAll();
+    }
+
+    /** Announces a random one of the watched routes again, unchanged. */
+    synchronized void repeatAnnouncement(Random random) {
+        if (output != null && !routes.isEmpty()) {
+            announceRoute(routes.get(random.nextInt(routes.size())));
+        }
+    }
+
+    /** Returns the unanswered updates that have become overdue since the last call, as repetitions. */
+    synchronized List<Update> takeOverdueUpdates() {
+        long startMs = overdueEndMs;
+        overdueEndMs = getTimeMs() - OVERDUE_MS;
+        return pendingUpdates.values().stream()
+                .filter(update -> update.request() == Request.VERIFY
+                        && update.sentMs() >= startMs
+                        && update.sentMs() < overdueEndMs)
+                .map(update -> new Update(
+                        Request.REPEAT, update.path(), update.communities(), update.returnsProofs(), getTimeMs()))
+                .toList();
     }
 
     /** Waits for unsent frames, and writes them. */
@@ -112,9 +136,11 @@ final class Router {
     private synchronized void announceRoutes(OutputStream tlsOutput) {
         output = tlsOutput;
         nextRequestId = 0;
-        for (List<Integer> path : routes) {
-            sendUpdate(new Update(Request.ANNOUNCE, path, tokenSource.apply(path), false, getTimeMs()));
-        }
+        routes.forEach(this::announceRoute);
+    }
+
+    private void announceRoute(List<Integer> path) {
+        sendUpdate(new Update(Request.ANNOUNCE, path, tokenSource.apply(path), false, getTimeMs()));
     }
 
     private synchronized void endSession() {
@@ -173,6 +199,7 @@ final class Router {
                 getTimeMs(),
                 Event.Verdict.REFUSED,
                 reason,
+                false,
                 false,
                 List.of(),
                 List.of()));

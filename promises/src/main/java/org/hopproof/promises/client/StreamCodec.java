@@ -55,21 +55,21 @@ final class StreamCodec {
         return encodeFrame(2, body -> body.putInt(0).putInt(asn).put(credential.getBytes(UTF_8)));
     }
 
-    /** An announcement's route id is its request id. */
-    static byte[] encodeRequest(int requestId, Update update) {
+    /** {@code routeId} determines the prefix, and is sent only with an announcement. */
+    static byte[] encodeRequest(int requestId, int routeId, Update update) {
         boolean isGuess = update.request() == Request.GUESS;
         boolean isAnnouncement = update.request() == Request.ANNOUNCE;
         int pathCount = update.path().size() - (isGuess ? 0 : 1);
         return encodeFrame(isAnnouncement ? 4 : 3, body -> {
             body.putInt(0).putInt(requestId);
             if (isAnnouncement) {
-                body.putLong(requestId);
+                body.putLong(routeId);
             }
             body.put((byte) (update.returnsProofs() ? 2 : 0)).put((byte) (isGuess ? OBSERVER_ROLE : 0));
             body.put((byte) 4).put((byte) 32).putInt(0);
             body.putShort((short) pathCount)
                     .putShort((short) (update.communities().size() / 3));
-            body.putInt(0x0a00_0000 | (requestId & 0xff_ffff));
+            body.putInt(0x0a00_0000 | (routeId & 0xff_ffff));
             for (int i = pathCount - 1; i >= 0; i--) {
                 body.putInt(update.path().get(i));
             }
@@ -123,6 +123,7 @@ final class StreamCodec {
                 verdict,
                 reason,
                 (flags & 4) != 0,
+                (flags & 32) != 0,
                 citations,
                 proofs);
     }

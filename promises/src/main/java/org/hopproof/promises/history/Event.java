@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
     @JsonSubTypes.Type(Event.Revocation.class)
 })
 public sealed interface Event {
-    int FORMAT_VERSION = 3;
+    int FORMAT_VERSION = 4;
 
     /** A request to one host, and its outcome. */
     interface Exchange {
@@ -54,6 +54,8 @@ public sealed interface Event {
 
     enum Request {
         VERIFY,
+        /** An update that is repeated at another host, because its result is overdue. */
+        REPEAT,
         ANNOUNCE,
         /** No request: the host pushed a watched route's new result. */
         PUSH,
@@ -79,6 +81,7 @@ public sealed interface Event {
             Verdict verdict,
             String reason,
             boolean leakProven,
+            boolean leakHeld,
             List<Citation> citations,
             List<Proof> proofs)
             implements Event, Exchange {
@@ -90,7 +93,17 @@ public sealed interface Event {
 
         public Result withTimes(long newSentMs, long newReceivedMs) {
             return new Result(
-                    request, host, path, newSentMs, newReceivedMs, verdict, reason, leakProven, citations, proofs);
+                    request,
+                    host,
+                    path,
+                    newSentMs,
+                    newReceivedMs,
+                    verdict,
+                    reason,
+                    leakProven,
+                    leakHeld,
+                    citations,
+                    proofs);
         }
     }
 

@@ -92,6 +92,7 @@ abstract class HistoryFixture {
                 UNKNOWN,
                 "peering_unconfirmed",
                 false,
+                false,
                 List.of(new Citation(64501, 64502, 1, NOT_PROVIDER), new Citation(64502, 64501, 1, NOT_PROVIDER)),
                 List.of(new Proof(64501, 64502, 1, false, "a1"))));
         addCharges(new Host(64506, 0), 0, BudgetCheck.MAX_CHARGE_COUNT);
@@ -169,7 +170,17 @@ abstract class HistoryFixture {
             List<Citation> citations) {
         Host host = new Host(request == Request.GUESS ? Topology.OUTSIDER : path.get(path.size() - 1), 0);
         return new Result(
-                request, host, path, timeMs, timeMs + 5, verdict, reason, verdict == INVALID, citations, List.of());
+                request,
+                host,
+                path,
+                timeMs,
+                timeMs + 5,
+                verdict,
+                reason,
+                verdict == INVALID,
+                false,
+                citations,
+                List.of());
     }
 
     void addResult(List<Integer> path, long timeMs, Verdict verdict, List<Citation> citations) {
@@ -189,6 +200,7 @@ abstract class HistoryFixture {
                 timeMs + 5,
                 UNKNOWN,
                 isAnswered ? "no_commitment" : "budget_exceeded",
+                false,
                 false,
                 isAnswered ? List.of(new Citation(asn, subject, 1, NOT_PROVIDER)) : List.of(),
                 List.of());

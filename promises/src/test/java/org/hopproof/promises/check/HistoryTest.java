@@ -137,6 +137,7 @@ class HistoryTest extends HistoryFixture {
                 VALID,
                 "",
                 false,
+                false,
                 UP_CITATIONS,
                 List.of(new Proof(CHANGED_ASN, 64504, 1, true, "ff"))));
         assertViolations(Promise.P3_LOG);
@@ -209,6 +210,7 @@ class HistoryTest extends HistoryFixture {
                 3000,
                 REFUSED,
                 Result.PROTOCOL_ERROR,
+                false,
                 false,
                 List.of(),
                 List.of()));
@@ -292,6 +294,7 @@ class HistoryTest extends HistoryFixture {
                 INVALID,
                 "",
                 true,
+                false,
                 LEAK_CITATIONS,
                 List.of()));
         faults = Fault.parseFaults(List.of("50 55 tolerated 0 power loss"));
@@ -390,7 +393,17 @@ class HistoryTest extends HistoryFixture {
     void recorderStallExcusesNoLateResult() {
         events.add(new Event.Stall(3201, 201));
         events.add(new Result(
-                Request.VERIFY, new Host(64502, 0), UP_PATH, 3000, 3201, VALID, "", false, UP_CITATIONS, List.of()));
+                Request.VERIFY,
+                new Host(64502, 0),
+                UP_PATH,
+                3000,
+                3201,
+                VALID,
+                "",
+                false,
+                false,
+                UP_CITATIONS,
+                List.of()));
         assertViolation("late=1, longest_recorder_stall_ms=201", Promise.AVAILABILITY);
     }
 
@@ -434,6 +447,7 @@ class HistoryTest extends HistoryFixture {
                 0,
                 REFUSED,
                 Result.DISCONNECTED,
+                false,
                 false,
                 List.of(),
                 List.of());

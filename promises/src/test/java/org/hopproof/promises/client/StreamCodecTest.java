@@ -27,7 +27,7 @@ class StreamCodecTest {
         assertThat(StreamCodec.encodeHello()).isEqualTo(parseHex("01 000006 48505253 0002"));
         assertThat(StreamCodec.encodeOpen(64510, "secret"))
                 .isEqualTo(parseHex("02 00000e 00000000 0000fbfe 736563726574"));
-        assertThat(StreamCodec.encodeRequest(1, UPDATE))
+        assertThat(StreamCodec.encodeRequest(1, 1, UPDATE))
                 .isEqualTo(parseHex(
                         "03 000020 00000000 00000001 00 00 04 20 00000000 0002 0000 0a000001 0000fbf5 0000fbf4"));
     }
