@@ -7,3 +7,6 @@ A model found it, testing 72a28ff1.
 - **Fix.** The first snapshot takes the same path, and is retried each second. So does the creation of the 4 MiB journal, which a first fix had left in the constructor.
 - **Cost.** None.
 - **Test.** `LedgerTest.failedWriteAtTheStartRefusesOnlyQuestionsWithoutAToken` and `LedgerCreationTest`.
+
+**It returned with the private record.** Opening `records.db` switched it to a write-ahead log, which needs two new files. The cache now keeps its rollback journal, so a start only reads it.
+A save takes three fsyncs in place of one, which [costs about 1 ms](private-record.md). The test is `StateCacheTest.openingAnExistingCacheWritesNothing`.

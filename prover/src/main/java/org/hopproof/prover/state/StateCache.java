@@ -76,9 +76,7 @@ public final class StateCache implements Closeable {
             Path damagedFile = dataDirectory.resolve(FILE_NAME + ".damaged");
             LOGGER.warn("Moving the cache to {}, and fetching the records again: {}", damagedFile, e.getMessage());
             Files.move(file, damagedFile, StandardCopyOption.REPLACE_EXISTING);
-            for (String suffix : List.of("-journal", "-wal", "-shm")) {
-                Files.deleteIfExists(dataDirectory.resolve(FILE_NAME + suffix));
-            }
+            Files.deleteIfExists(dataDirectory.resolve(FILE_NAME + "-journal"));
             return openFile(file, clock);
         }
     }
@@ -115,9 +113,8 @@ public final class StateCache implements Closeable {
         }
     }
 
+    /** Writes nothing to an existing cache, so a node starts on a full disk. A write-ahead log would need new files. */
     private void loadTables() throws IOException {
-        // One fsync for each save, where a rollback journal takes three.
-        database.executeStatement("PRAGMA journal_mode = WAL");
         if (database.readPragma("user_version") == 0) {
             database.runTransaction(() -> {
                 for (String statement : SCHEMA) {

@@ -3,9 +3,12 @@ package org.hopproof.prover.state;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.HashMap;
+import java.util.HexFormat;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import org.hopproof.net.Clock;
@@ -29,6 +32,32 @@ class StateCacheTest implements Clock {
     @Override
     public long getWallMillis() {
         throw new AssertionError("the cache must not depend on the wall clock");
+    }
+
+    /** A node must start on a full disk. */
+    @Test
+    void openingAnExistingCacheWritesNothing() throws IOException {
+        try (StateCache cache = StateCache.open(directory, this)) {
+            cache.saveRecords(Map.of(1, new byte[] {1}));
+        }
+        Map<Path, String> expectedContents = readContents();
+
+        try (StateCache cache = StateCache.open(directory, this)) {
+            assertThat(cache.takeEntries()).containsOnlyKeys(1);
+            assertThat(readContents().equals(expectedContents))
+                    .as("whether the files %s are unchanged", readContents().keySet())
+                    .isTrue();
+        }
+    }
+
+    private Map<Path, String> readContents() throws IOException {
+        Map<Path, String> contents = new HashMap<>();
+        try (DirectoryStream<Path> files = Files.newDirectoryStream(directory)) {
+            for (Path file : files) {
+                contents.put(file, HexFormat.of().formatHex(Files.readAllBytes(file)));
+            }
+        }
+        return contents;
     }
 
     @Test
