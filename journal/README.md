@@ -89,6 +89,7 @@ the [manual](../docs/README.md) describes the present.
 - [verifier-tables](verifier-tables.md): Overlapping the verifier's cache misses, stored results, 30 bytes a route, idle caches, and why 1.3 µs is out of reach so far.
 - [verifier-instructions](verifier-instructions.md): Deciding from the last answer halves the instructions of a cold update; why 1.3 µs is still out of reach.
 - [host-overload](host-overload.md): Refusal before parsing, fair queues for sessions, and the stream's cost. It replaces the admission rules of overload.md.
+- [fixed-warm-up](fixed-warm-up.md): A warm-up that compiles the same methods on a slow machine.
 - [node-start](node-start.md): A warm-up of fixed size, and the JVM's cache.
 - [stated-role](stated-role.md): A stated role alone decides `leak_proven`, and `audit` does not trust it.
 

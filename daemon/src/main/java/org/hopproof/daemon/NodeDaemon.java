@@ -52,6 +52,10 @@ public final class NodeDaemon implements Closeable {
     private final Deque<AutoCloseable> resources;
 
     private final WarmUp warmUp;
+
+    /** That of a host of many networks. Its time limit starts once the host has started, which may take minutes. */
+    private final WarmUp lateWarmUp;
+
     private final Host host;
     private final NodeConfig config;
     private final Enforcement enforcement;
@@ -83,13 +87,13 @@ public final class NodeDaemon implements Closeable {
                 config.budget);
         this.warmUp = warmUp;
         resources.push(warmUp);
+        lateWarmUp = new WarmUp(config, environment);
+        resources.push(lateWarmUp);
         VectorSupport.startWarmUp();
         host = Host.start(settings, logClient, environment, this::startWarmUp);
         resources.push(host);
         if (host.getNodes().size() <= MAX_EARLY_WARM_UP_NETWORK_COUNT) {
             warmUp.start();
-        } else {
-            warmUp.makeThorough();
         }
         enforcement = new Enforcement(
                 asn -> Objects.requireNonNull(host.findNode(asn)).getProver().getView(), host.getClock());
@@ -191,7 +195,9 @@ public final class NodeDaemon implements Closeable {
     private CompletableFuture<Void> startWarmUp(Host startedHost) {
         return startedHost.getNodes().size() <= MAX_EARLY_WARM_UP_NETWORK_COUNT
                 ? warmUp.startBesideTraffic(() -> startedHost.getStatistics().countRequests())
-                : warmUp.startForNetworks(startedHost.getNodes().size());
+                : warmUp.requestStop()
+                        .thenCompose(stopped -> lateWarmUp.startForNetworks(
+                                startedHost.getNodes().size()));
     }
 
     private Supplier<AspaStatus> startAspaSource(NodeConfig config) {

@@ -1,6 +1,9 @@
 package org.hopproof.leaks;
 
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Supplier;
 import org.hopproof.core.path.Asn;
 import org.hopproof.node.Host;
@@ -32,12 +35,20 @@ interface ClientMonitor {
         return clientName.startsWith("stream ") ? clientName.replaceFirst(":\\d+$", "") : clientName;
     }
 
+    /** Returns a monitor for one round of checks. It reads the routers' statuses at most once, since thousands take 40 ms. */
     static ClientMonitor create(Host host, Supplier<List<RouterStatus>> routerStatuses) {
+        Map<Map.Entry<Long, String>, List<RouterStatus>> routersByKey = new HashMap<>();
         return (asn, clientKey) -> {
-            List<RouterStatus> routers = routerStatuses.get().stream()
-                    .filter(router -> router.asn() == Asn.toLong(asn))
-                    .filter(router -> clientKey.equals(ALL_ROUTERS) || clientKey.equals(router.describeSession()))
-                    .toList();
+            if (routersByKey.isEmpty()) {
+                for (RouterStatus router : routerStatuses.get()) {
+                    for (String key : List.of(ALL_ROUTERS, router.describeSession())) {
+                        routersByKey
+                                .computeIfAbsent(Map.entry(router.asn(), key), absentKey -> new ArrayList<>())
+                                .add(router);
+                    }
+                }
+            }
+            List<RouterStatus> routers = routersByKey.getOrDefault(Map.entry(Asn.toLong(asn), clientKey), List.of());
             if (routers.isEmpty() && !clientKey.equals(ALL_ROUTERS) && !isWatching(host, asn, clientKey)) {
                 return Visibility.DEPARTED;
             }

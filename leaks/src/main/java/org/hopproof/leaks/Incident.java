@@ -135,10 +135,9 @@ final class Incident {
     }
 
     void addRoute(LeakedRoute route, int index) {
-        if (!hasPrefix(route.key().prefix())) {
+        if (routes.addRoute(route.key(), index)) {
             peakPrefixCount = Math.max(peakPrefixCount, ++prefixCount);
         }
-        routes.addRoute(route.key(), index);
         if (neighbors.size() < MAX_NEIGHBOR_COUNT) {
             neighbors.add(route.path().getNeighbor());
         }
@@ -146,16 +145,9 @@ final class Incident {
     }
 
     void removeRoute(LeakedRoute route) {
-        routes.removeRoute(route.key());
+        prefixCount -= routes.removeRoute(route.key()) ? 1 : 0;
         heldRouteCount -= route.isHeld() ? 1 : 0;
         isExampleOutdated = true;
-        if (!hasPrefix(route.key().prefix())) {
-            prefixCount--;
-        }
-    }
-
-    private boolean hasPrefix(Prefix prefix) {
-        return routes.testFirstPrefix(prefix, prefix::equals);
     }
 
     /** Returns the key of the first present route with the prefix and the path of {@code update}, or null. */

@@ -91,7 +91,7 @@ public final class LeakTracker implements AutoCloseable {
     private final LeakEventLog events = new LeakEventLog();
     private final Map<Integer, LeakIndex> indexes = new HashMap<>();
     private final Clock clock;
-    private final ClientMonitor clientMonitor;
+    private final Supplier<ClientMonitor> clientMonitors;
     final ChangeQueue changes;
     private final IncidentTable incidents;
     private final @Nullable Webhook webhook;
@@ -120,12 +120,12 @@ public final class LeakTracker implements AutoCloseable {
                 (asn, sessionId, routeIds) -> Objects.requireNonNull(host.findNode(asn))
                         .getWatchedTable()
                         .repeatLeakReports(sessionId, routeIds),
-                ClientMonitor.create(host, routers));
+                () -> ClientMonitor.create(host, routers));
         // A stream client can request a route's evidence when it gets the result. A BGP or BMP router cannot.
-        tracker.evidenceSources = incident -> routers.get().stream()
-                        .anyMatch(router -> incident.clients.listKeys().contains(router.describeSession()))
-                ? host.findNode(incident.link.verifier())
-                : null;
+        tracker.evidenceSources =
+                incident -> incident.clients.listKeys().stream().anyMatch(RouterStatus::isRouterSession)
+                        ? host.findNode(incident.link.verifier())
+                        : null;
         for (Node node : host.getNodes()) {
             node.getWatchedTable().setHoldDuration(Duration.ofSeconds(settings.rejectionHoldSeconds()));
             node.getWatchedTable().addListener(tracker.createListener(node.getAsn()));
@@ -169,9 +169,9 @@ public final class LeakTracker implements AutoCloseable {
             Clock clock,
             Limits limits,
             ReportRequester requester,
-            ClientMonitor clientMonitor) {
+            Supplier<ClientMonitor> clientMonitors) {
         this.clock = clock;
-        this.clientMonitor = clientMonitor;
+        this.clientMonitors = clientMonitors;
         changes = new ChangeQueue(
                 asn -> Objects.requireNonNull(indexes.get(asn)),
                 queuedBytes -> limits.hasQueueCapacity(usedBytes.get(), queuedBytes));
@@ -281,7 +281,7 @@ public final class LeakTracker implements AutoCloseable {
 
     /** Saves first, so that no restart can notify the start of one incident under two ids. */
     private void saveAndNotify() {
-        countIncidents(incidents.resolveLostClients(clientMonitor));
+        countIncidents(incidents.resolveLostClients(clientMonitors.get()));
         incidents.notifyStateChanges();
         incidents.closeExpiredIncidents();
         if (saveIncidents(incidents.changedIncidents)) {

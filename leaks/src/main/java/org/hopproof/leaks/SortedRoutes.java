@@ -31,14 +31,17 @@ final class SortedRoutes {
         return size;
     }
 
-    void addRoute(RouteKey key, int index) {
+    /** Returns whether no other route has the prefix of {@code key}. */
+    boolean addRoute(RouteKey key, int index) {
         if (blocks.isEmpty()) {
             blocks.add(new LongArrayList(1));
             lastEntries.add(packEntry(key, index));
         }
         int blockIndex = size++ == 0 ? 0 : Math.min(findPosition(lastEntries, key), blocks.size() - 1);
         LongArrayList block = blocks.get(blockIndex);
-        block.add(findPosition(block, key), packEntry(key, index));
+        int position = findPosition(block, key);
+        block.add(position, packEntry(key, index));
+        boolean isOnlyRoute = isOnlyRoute(key, blockIndex, position);
         lastEntries.set(blockIndex, block.topLong());
         if (block.size() == MAX_BLOCK_SIZE) {
             // Loading the class of a sublist would discard the compiled code of every user of these lists.
@@ -46,13 +49,19 @@ final class SortedRoutes {
             block.size(MAX_BLOCK_SIZE / 2);
             lastEntries.add(blockIndex, block.topLong());
         }
+        return isOnlyRoute;
     }
 
-    /** The record of {@code key} must be in this set, and must not have been removed from {@link #records} yet. */
-    void removeRoute(RouteKey key) {
+    /**
+     * Returns whether no other route has the prefix of {@code key}. Its record must be in this set, and must not have been
+     * removed from {@link #records} yet.
+     */
+    boolean removeRoute(RouteKey key) {
         int blockIndex = findPosition(lastEntries, key);
         LongArrayList block = blocks.get(blockIndex);
-        block.removeLong(findPosition(block, key));
+        int position = findPosition(block, key);
+        boolean isOnlyRoute = isOnlyRoute(key, blockIndex, position);
+        block.removeLong(position);
         size--;
         if (block.isEmpty()) {
             blocks.remove(blockIndex);
@@ -63,6 +72,25 @@ final class SortedRoutes {
                 block.trim();
             }
         }
+        return isOnlyRoute;
+    }
+
+    /** Returns whether neither entry beside that of {@code key}, at {@code position} of its block, has its prefix. */
+    private boolean isOnlyRoute(RouteKey key, int blockIndex, int position) {
+        LongArrayList block = blocks.get(blockIndex);
+        boolean hasEarlierRoute = position > 0
+                ? hasPrefix(block.getLong(position - 1), key)
+                : blockIndex > 0 && hasPrefix(lastEntries.getLong(blockIndex - 1), key);
+        boolean hasLaterRoute = position + 1 < block.size()
+                ? hasPrefix(block.getLong(position + 1), key)
+                : blockIndex + 1 < blocks.size()
+                        && hasPrefix(blocks.get(blockIndex + 1).getLong(0), key);
+        return !hasEarlierRoute && !hasLaterRoute;
+    }
+
+    private boolean hasPrefix(long entry, RouteKey key) {
+        return (int) (entry >>> Integer.SIZE) == getFirstBits(key)
+                && records.getKey((int) entry).prefix().equals(key.prefix());
     }
 
     /** Returns whether the first route that is of {@code prefix} or follows it exists and satisfies {@code test}. */

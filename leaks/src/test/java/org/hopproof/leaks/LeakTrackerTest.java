@@ -118,7 +118,7 @@ class LeakTrackerTest {
                 clock,
                 limits,
                 (asn, sessionId, routeIds) -> LongStream.of(routeIds).forEach(requestedRouteIds::add),
-                (asn, clientKey) -> {
+                () -> (asn, clientKey) -> {
                     monitorCallCount.incrementAndGet();
                     return visibility;
                 });

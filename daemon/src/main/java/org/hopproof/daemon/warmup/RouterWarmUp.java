@@ -23,7 +23,10 @@ import org.slf4j.helpers.NOPLogger;
 
 /** Sends a table to the warm-up's federation over BGP, in both modes, and over BMP, each only if the node is configured for it. */
 final class RouterWarmUp implements AutoCloseable {
-    private static final int ROUTE_COUNT = WarmUp.IS_SMALL_MACHINE ? 24_000 : 30_000;
+    private static final int ROUTE_COUNT = 32_000;
+
+    /** So many routes from the middle of the table on are leaks of prefixes that have another route, as in a large incident. */
+    private static final int LEAK_COUNT = 6_000;
 
     /** So many sets of attributes bring the code that decodes a new one to the compiler's thresholds within a few rounds. */
     private static final int SET_COUNT = 8192;
@@ -51,8 +54,13 @@ final class RouterWarmUp implements AutoCloseable {
 
     private final Transport transport;
     private final RouterServer server;
+    private final Host host;
+    private final long initialVerdictCount;
+    private long sentRouteCount;
 
     RouterWarmUp(Host host) {
+        this.host = host;
+        initialVerdictCount = countVerdicts();
         transport = host.getTransport();
         server = new RouterServer(host, NOPLogger.NOP_LOGGER);
     }
@@ -93,7 +101,19 @@ final class RouterWarmUp implements AutoCloseable {
         }
     }
 
+    /** Returns whether the tables have nearly all their verdicts, if the host has no other load. A few BMP routes get none. */
+    boolean hasVerifiedTables() {
+        return countVerdicts() - initialVerdictCount >= 0.9 * sentRouteCount;
+    }
+
+    private long countVerdicts() {
+        return host.getStatistics().verifier().verdicts().values().stream()
+                .mapToLong(Long::longValue)
+                .sum();
+    }
+
     private void sendStream(RouterListener listener, ByteBuf head, ByteBuf stream) {
+        sentRouteCount += stream.isReadable() ? ROUTE_COUNT : 0;
         var connected = transport.connect(
                 transport.getNextEventLoop(),
                 listener.getAddresses().get(0),
@@ -102,21 +122,28 @@ final class RouterWarmUp implements AutoCloseable {
                 ignored -> connected.channel().writeAndFlush(Unpooled.wrappedBuffer(head, stream.retainedDuplicate())));
     }
 
-    private static TableEncoder createEncoder(WarmUpTokens tokens) {
-        SplittableRandom random = new SplittableRandom(1);
+    private static List<Update> drawPaths(WarmUpTokens tokens, int routesPerLeak) {
+        SplittableRandom random = new SplittableRandom(routesPerLeak);
         List<Update> paths = new ArrayList<>();
         Update drawn = new Update();
         while (paths.size() < PATH_COUNT) {
             drawn.clear();
-            if (WarmUpTopology.drawRoute(random, drawn) == ASN) {
-                tokens.attachTokens(random, ASN, drawn);
-                paths.add(drawn.copy());
-            }
+            WarmUpTopology.drawRoute(random, ASN, routesPerLeak, drawn);
+            tokens.attachTokens(random, ASN, drawn);
+            paths.add(drawn.copy());
         }
+        return paths;
+    }
+
+    private static TableEncoder createEncoder(WarmUpTokens tokens) {
+        List<Update> paths = drawPaths(tokens, WarmUpTopology.ROUTES_PER_LEAK);
+        List<Update> leaks = drawPaths(tokens, 1);
         return new TableEncoder(ASN, ROUTE_COUNT, (index, route) -> {
+            boolean isLeak = index >= ROUTE_COUNT / 2 && index < ROUTE_COUNT / 2 + LEAK_COUNT;
+            int prefixNumber = isLeak ? index - ROUTE_COUNT / 2 : index;
             // One route in eight shares its UPDATE with the one before it.
-            int setNumber = (index - index / 8) % SET_COUNT;
-            Update path = paths.get(setNumber % PATH_COUNT);
+            int setNumber = (prefixNumber - prefixNumber / 8) % SET_COUNT;
+            Update path = (isLeak ? leaks : paths).get(setNumber % PATH_COUNT);
             route.clear();
             route.role = path.role;
             for (int position = 0; position < path.pathLength; position++) {
@@ -127,14 +154,16 @@ final class RouterWarmUp implements AutoCloseable {
                         path.communities[offset], path.communities[offset + 1], path.communities[offset + 2]);
             }
             route.addCommunity(WarmUpTopology.MEMBER_COUNT + 1, 0, setNumber);
-            route.ipVersion = path.ipVersion == 6 ? 6 : 4;
-            route.prefixLength = path.ipVersion == 6 ? 48 : 24;
-            route.prefixHigh = (long) index << 40;
+            route.ipVersion = setNumber % 5 == 0 ? 6 : 4;
+            route.prefixLength = route.ipVersion == 6 ? 48 : 24;
+            route.prefixHigh = (long) prefixNumber << 40;
         });
     }
 
     @Override
     public void close() {
+        // Loading the classes of the first status would discard compiled code of the verifier.
+        server.getStatuses();
         server.close();
     }
 }

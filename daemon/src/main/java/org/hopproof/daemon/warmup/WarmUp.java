@@ -15,6 +15,7 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import org.hopproof.core.policy.Policy;
 import org.hopproof.daemon.NodeConfig;
@@ -26,11 +27,12 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Has the JIT compiler compile the hot path before real traffic needs it, by loading a {@link PrivateFederation} until
- * the compiler is idle or the time is up. The host is not ready before that. A failure costs only the warm-up. Thread-safe.
+ * Has the JIT compiler compile the hot path before real traffic needs it, by loading a {@link PrivateFederation} and waiting
+ * until the compiler is idle or the time is up. The host is not ready before that. A failure costs only the warm-up. Thread-safe.
  *
- * <p>In a thorough warm-up each round has new connections and a policy change, and the verifiers keep losing their cached answers. The rounds
- * share one federation, because starting one would take most of a small machine's time.
+ * <p>The load of a short warm-up has a fixed size, so that a slow machine compiles the same methods as a fast one. A thorough one
+ * also compiles the code that runs once for each read, write or pass of an event loop. That takes twice as long, and matters to
+ * a host of many networks, whose batches are small. It repeats rounds with new connections and a policy change.
  */
 public final class WarmUp implements AutoCloseable {
     /** As in the launcher script. */
@@ -42,17 +44,26 @@ public final class WarmUp implements AutoCloseable {
     private static final int HTTP_UPDATE_COUNT = 200;
     private static final long ROUND_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+    private static final long STEP_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+    private static final int STEPS_PER_ROUND = (int) (ROUND_NANOS / STEP_NANOS);
+    private static final int STEPS_PER_EVICTION = IS_SMALL_MACHINE ? 5 : 1;
+
     /** The compiler's time in a round below which it is idle. On a small machine it includes the waits for a core. */
     private static final long IDLE_COMPILATION_MILLIS =
             Math.max(200, 25L * Runtime.getRuntime().availableProcessors());
 
-    private static final long MIN_DECIDED_COUNT = IS_SMALL_MACHINE ? 80_000 : 50_000;
+    /** The compiler reports a method's time only at its end, so this exceeds the time of most methods. */
+    private static final long IDLE_CHECK_NANOS = ROUND_NANOS / 4;
 
-    /** The earlier rounds leave the compiler to the code that runs for each update, which every interface needs first. */
-    private static final int FIRST_FULL_ROUND = IS_SMALL_MACHINE ? 2 : 0;
+    private static final long DECIDED_COUNT_PER_PASS = 30_000;
+    private static final long MIN_DECIDED_COUNT = 2 * DECIDED_COUNT_PER_PASS;
 
-    private static final int STEPS_PER_ROUND = IS_SMALL_MACHINE ? 10 : 20;
-    private static final int STEPS_PER_EVICTION = IS_SMALL_MACHINE ? 5 : 1;
+    private static final int SMALL_MACHINE_SPIKE_SIZE = 20_000;
+
+    private static final int ROUNDS_PER_SMALL_SPIKE = 4;
+
+    /** On a large machine, each round's spike exceeds the last by this much. */
+    private static final int SPIKE_GROWTH = 4_000;
 
     /** Real traffic above this count in a step needs the cores, and trains the compiler by itself. */
     private static final int MAX_REAL_REQUESTS_PER_STEP = 250;
@@ -68,6 +79,7 @@ public final class WarmUp implements AutoCloseable {
     private boolean isHostBusy;
     private volatile int preTouchedNetworkCount;
     private volatile boolean isThorough = !IS_SMALL_MACHINE;
+    private long endNanos;
 
     /** The daemon's own {@code config} and {@code environment} keep the compiler's type profiles accurate. */
     public WarmUp(NodeConfig config, Environment environment) {
@@ -97,19 +109,12 @@ public final class WarmUp implements AutoCloseable {
         return start();
     }
 
-    /** Like {@link #start}, and also prepares the heap for a mass reset of {@code networkCount} networks. */
+    /** Like {@link #start}, but thorough on any machine. It also prepares the heap for a mass reset of {@code networkCount} networks. */
     public CompletableFuture<Void> startForNetworks(int networkCount) {
+        isThorough = true;
         preTouchedNetworkCount =
                 Runtime.getRuntime().availableProcessors() < MIN_PRE_TOUCH_CORE_COUNT ? 0 : networkCount;
         return start();
-    }
-
-    /**
-     * Has a small machine too compile the code that runs once for each read, write or pass of an event loop. That takes twice
-     * as long, and matters to a host of many networks, whose batches are small. A running warm-up follows at once.
-     */
-    public void makeThorough() {
-        isThorough = true;
     }
 
     private void runLogged() {
@@ -117,17 +122,19 @@ public final class WarmUp implements AutoCloseable {
         try {
             long startNanos = System.nanoTime();
             HeapPreTouch.touchPages(preTouchedNetworkCount);
-            long endNanos = System.nanoTime() + timeLimit.toNanos();
-            long decidedCount = runRounds(endNanos);
-            if (isHostBusy) {
-                waitForCompiler(endNanos);
-            }
+            endNanos = System.nanoTime() + timeLimit.toNanos();
+            long decidedCount = loadFederation();
             // Otherwise the first real traffic would pause for the warm-up's garbage. The daemon's options make it
             // concurrent.
             if (stopped.getCount() > 0 && !isHostBusy) {
                 System.gc();
             }
-            LOG.info("warmed up with {} verdicts in {} ms", decidedCount, (System.nanoTime() - startNanos) / 1_000_000);
+            boolean isCompiled = waitForCompiler(2);
+            LOG.info(
+                    "warmed up with {} verdicts in {} ms{}",
+                    decidedCount,
+                    (System.nanoTime() - startNanos) / 1_000_000,
+                    isCompiled ? "" : "; the compiler has not finished, so the first updates may be slow");
         } catch (IOException | ExecutionException | InterruptedException | RuntimeException e) {
             LOG.warn("the warm-up failed, so the first updates may be slow: {}", e.toString());
         } finally {
@@ -135,101 +142,142 @@ public final class WarmUp implements AutoCloseable {
         }
     }
 
-    /** Returns the number of Valid and Invalid verdicts. */
-    private long runRounds(long endNanos) throws IOException, ExecutionException, InterruptedException {
-        long decidedCount = 0;
+    /** Returns the number of Valid and Invalid verdicts on the stream. */
+    private long loadFederation() throws IOException, ExecutionException, InterruptedException {
         try (PrivateFederation federation =
                 new PrivateFederation(WarmUpTopology.POLICIES, NON_MEMBER_COUNT, environment)) {
             WarmUpTokens tokens = new WarmUpTokens(federation);
-            RouterWarmUp.Tables tables = RouterWarmUp.Tables.EMPTY;
+            RouterWarmUp.Tables tables = RouterWarmUp.encodeTables(config, tokens);
             sendHttpRequests(new ApiClient(federation.getProfiles().get(0)));
             federation.getDaemon().whenReady().get(endNanos - System.nanoTime(), TimeUnit.NANOSECONDS);
             try (WarmUpLoad load = new WarmUpLoad(federation, tokens)) {
-                long compilationMillis;
-                int round = 0;
-                do {
-                    long previousMillis = readCompilationMillis();
-                    if (round == FIRST_FULL_ROUND) {
-                        tables = RouterWarmUp.encodeTables(config, tokens);
-                    }
-                    runRound(federation.getDaemon().getHost(), load, tables, round++, endNanos);
-                    compilationMillis = readCompilationMillis() - previousMillis;
-                    decidedCount = load.getDecidedCount();
-                    LOG.debug(
-                            "round {}: {} verdicts so far, {} ms of compilation",
-                            round,
-                            decidedCount,
-                            compilationMillis);
-                } while (endNanos - System.nanoTime() > ROUND_NANOS / 2
-                        && stopped.getCount() > 0
-                        && !isHostBusy
-                        && (compilationMillis > IDLE_COMPILATION_MILLIS || decidedCount < MIN_DECIDED_COUNT));
+                if (isThorough) {
+                    runRounds(federation.getDaemon().getHost(), load, tables);
+                } else {
+                    runFixedLoad(federation.getDaemon().getHost(), load, tables);
+                }
+                return load.getDecidedCount();
             }
         } catch (TimeoutException timeIsUp) {
             LOG.debug("the private federation did not start within the warm-up's time");
+            return 0;
         }
-        return decidedCount;
     }
 
-    private void runRound(Host host, WarmUpLoad load, RouterWarmUp.Tables tables, int round, long endNanos)
+    /** The second pass runs the code that the first had compiled, so that its wrong assumptions show before real traffic. */
+    private void runFixedLoad(Host host, WarmUpLoad load, RouterWarmUp.Tables tables)
             throws IOException, InterruptedException {
+        if (runPass(host, load, tables, 0) && waitForCompiler(1)) {
+            runPass(host, load, tables, 1);
+        }
+    }
+
+    /** Returns false if the load must end. */
+    private boolean runPass(Host host, WarmUpLoad load, RouterWarmUp.Tables tables, int pass)
+            throws IOException, InterruptedException {
+        long initialCount = load.getDecidedCount();
+        changeFederation(host, load, pass);
+        load.setPattern(WarmUpLoad.Pattern.LARGE_BURSTS);
+        if (!waitUntil(() -> load.getDecidedCount() >= initialCount + DECIDED_COUNT_PER_PASS / 2)) {
+            return false;
+        }
+        load.sendSpike(SMALL_MACHINE_SPIKE_SIZE);
+        if (!waitUntil(() -> load.getDecidedCount() >= initialCount + DECIDED_COUNT_PER_PASS)) {
+            return false;
+        }
+        load.setPattern(WarmUpLoad.Pattern.PAUSE);
         try (RouterWarmUp routers = new RouterWarmUp(host)) {
             routers.sendTables(tables);
-            if (isThorough || round == FIRST_FULL_ROUND) {
-                load.reconnect();
-                Policy changed = WarmUpTopology.createChangedPolicy(round);
-                getNode(host, changed.asn()).getProver().setPolicy(changed);
-            }
-            long stepNanos = Math.min(getRoundNanos(), endNanos - System.nanoTime()) / STEPS_PER_ROUND;
-            for (int step = 1;
-                    step <= STEPS_PER_ROUND && !isHostBusy && !stopped.await(stepNanos, TimeUnit.NANOSECONDS);
-                    step++) {
-                checkRealTraffic();
-                if (step % STEPS_PER_EVICTION == 0) {
-                    host.getNodes().forEach(Node::evictAnswers);
-                }
-                load.setPattern(selectPattern(step, load.getDecidedCount()));
-                boolean isSpikeDue = IS_SMALL_MACHINE
-                        ? !load.hasSentSpike() && load.getDecidedCount() > MIN_DECIDED_COUNT / 3
-                        : step == STEPS_PER_ROUND / 4;
-                if (isSpikeDue) {
-                    load.sendSpike();
-                }
-            }
+            return waitUntil(routers::hasVerifiedTables);
         }
     }
 
-    /**
-     * A small machine compiles only the code that runs for each update. Once that has reached the compiler's thresholds, any
-     * more load would take the cores from the compiler.
-     */
-    private WarmUpLoad.Pattern selectPattern(int step, long decidedCount) {
-        if (!isThorough) {
-            return decidedCount < MIN_DECIDED_COUNT ? WarmUpLoad.Pattern.LARGE_BURSTS : WarmUpLoad.Pattern.LOW_RATE;
+    private void runRounds(Host host, WarmUpLoad load, RouterWarmUp.Tables tables)
+            throws IOException, InterruptedException {
+        long compilationMillis;
+        int round = 0;
+        do {
+            long previousMillis = readCompilationMillis();
+            try (RouterWarmUp routers = new RouterWarmUp(host)) {
+                routers.sendTables(tables);
+                changeFederation(host, load, round++);
+                if (!runRound(host, load, round)) {
+                    return;
+                }
+            }
+            compilationMillis = readCompilationMillis() - previousMillis;
+            LOG.debug(
+                    "round {}: {} verdicts so far, {} ms of compilation",
+                    round,
+                    load.getDecidedCount(),
+                    compilationMillis);
+        } while (compilationMillis > IDLE_COMPILATION_MILLIS || load.getDecidedCount() < MIN_DECIDED_COUNT);
+    }
+
+    /** Returns false if the load must end. */
+    private boolean runRound(Host host, WarmUpLoad load, int round) throws InterruptedException {
+        for (int step = 1; step <= STEPS_PER_ROUND; step++) {
+            if (!waitForStep()) {
+                return false;
+            }
+            if (step % STEPS_PER_EVICTION == 0) {
+                host.getNodes().forEach(Node::evictAnswers);
+            }
+            load.setPattern(
+                    step >= STEPS_PER_ROUND / 2 && step < STEPS_PER_ROUND
+                            ? WarmUpLoad.Pattern.SINGLE_UPDATES
+                            : WarmUpLoad.Pattern.MIXED_BURSTS);
+            if (step == STEPS_PER_ROUND / 4 && (!IS_SMALL_MACHINE || round % ROUNDS_PER_SMALL_SPIKE == 2)) {
+                load.sendSpike(IS_SMALL_MACHINE ? SMALL_MACHINE_SPIKE_SIZE : round * SPIKE_GROWTH);
+            }
         }
-        return step >= STEPS_PER_ROUND / 2 && step < STEPS_PER_ROUND
-                ? WarmUpLoad.Pattern.SINGLE_UPDATES
-                : WarmUpLoad.Pattern.MIXED_BURSTS;
+        return true;
     }
 
-    private long getRoundNanos() {
-        return isThorough ? ROUND_NANOS : ROUND_NANOS / 2;
+    private static void changeFederation(Host host, WarmUpLoad load, int round) {
+        load.reconnect();
+        Policy changed = WarmUpTopology.createChangedPolicy(round);
+        getNode(host, changed.asn()).getProver().setPolicy(changed);
     }
 
-    private void checkRealTraffic() {
+    /** Returns false if the load must end first. */
+    private boolean waitUntil(BooleanSupplier condition) throws InterruptedException {
+        while (!condition.getAsBoolean()) {
+            if (!waitForStep()) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    /** Returns false if the load must end: the time is up, the node stops, or real traffic has taken over. */
+    private boolean waitForStep() throws InterruptedException {
+        if (!waitWithinLimit(STEP_NANOS)) {
+            return false;
+        }
         long previousCount = realRequestCount;
         realRequestCount = realRequestCounter.getAsLong();
         isHostBusy = realRequestCount - previousCount > MAX_REAL_REQUESTS_PER_STEP;
+        return !isHostBusy;
     }
 
-    /** Real traffic has taken over, and the host cannot meet its deadlines until that has been compiled. */
-    private void waitForCompiler(long endNanos) throws InterruptedException {
-        long previousMillis;
-        do {
-            previousMillis = readCompilationMillis();
-        } while (endNanos - System.nanoTime() > ROUND_NANOS
-                && !stopped.await(ROUND_NANOS, TimeUnit.NANOSECONDS)
-                && readCompilationMillis() - previousMillis > IDLE_COMPILATION_MILLIS);
+    /** Returns whether the compiler was idle in {@code checkCount} consecutive checks within the time limit. */
+    private boolean waitForCompiler(int checkCount) throws InterruptedException {
+        int idleCheckCount = 0;
+        while (idleCheckCount < checkCount) {
+            long previousMillis = readCompilationMillis();
+            if (!waitWithinLimit(IDLE_CHECK_NANOS)) {
+                return false;
+            }
+            long millisPerRound = (readCompilationMillis() - previousMillis) * ROUND_NANOS / IDLE_CHECK_NANOS;
+            idleCheckCount = millisPerRound > IDLE_COMPILATION_MILLIS ? 0 : idleCheckCount + 1;
+        }
+        return true;
+    }
+
+    /** Returns false at once if the time limit leaves less than {@code nanos}, or when the node stops. */
+    private boolean waitWithinLimit(long nanos) throws InterruptedException {
+        return endNanos - System.nanoTime() > nanos && !stopped.await(nanos, TimeUnit.NANOSECONDS);
     }
 
     /** Loads the HTTP handlers. Otherwise the first scrape would discard the compiled code of every channel pipeline. */
@@ -253,12 +301,14 @@ public final class WarmUp implements AutoCloseable {
         return isAvailable ? compiler.getTotalCompilationTime() : 0;
     }
 
-    /** Ends a running warm-up and waits until its directory is deleted. */
-    @Override
-    public synchronized void close() {
+    /** Ends a running warm-up. The future completes once its directory is deleted. */
+    public synchronized CompletableFuture<Void> requestStop() {
         stopped.countDown();
-        if (isStarted) {
-            finished.join();
-        }
+        return isStarted ? finished : CompletableFuture.completedFuture(null);
+    }
+
+    @Override
+    public void close() {
+        requestStop().join();
     }
 }

@@ -12,6 +12,7 @@ import org.hopproof.gateway.client.ClientProfile;
 import org.hopproof.gateway.client.StreamClient;
 import org.hopproof.gateway.client.StreamSession;
 import org.hopproof.net.Transport;
+import org.hopproof.node.Node;
 
 /** Sends the warm-up's routes over the stream protocol, in bursts of varying size, until it is closed. */
 final class WarmUpLoad implements AutoCloseable {
@@ -23,8 +24,7 @@ final class WarmUpLoad implements AutoCloseable {
         SINGLE_UPDATES(50, 1),
         /** Spends little time in that code. */
         LARGE_BURSTS(5_000, 1_024),
-        /** The compiler drops a queued method that has not been called for 50 ms. */
-        LOW_RATE(20_000, 128);
+        PAUSE(50_000, 0);
 
         private final int intervalMicros;
         private final int maxBurstSize;
@@ -38,8 +38,13 @@ final class WarmUpLoad implements AutoCloseable {
     private static final int MIN_WINDOW_SIZE = 64;
     private static final int WINDOW_SIZE = 1024;
     private static final int BURSTS_PER_LARGE_BURST = 4;
-    private static final int SPIKE_GROWTH = WarmUp.IS_SMALL_MACHINE ? 40_000 : 4_000;
     private static final int ROUTE_IDS_PER_VERIFIER = 1024;
+
+    /** A router's first leak is verified with evidence, and loading those classes would discard the verifier's compiled code. */
+    private static final int REQUESTS_PER_EVIDENCE = 512;
+
+    /** In large bursts, the verifiers lose cached answers so often that most updates need a question. */
+    private static final int VERDICTS_PER_EVICTION = 500;
 
     private final Transport transport = new Transport("warm-up-load", 1, Transport.Interceptor.NONE);
     private final EventLoop eventLoop = transport.getNextEventLoop();
@@ -49,14 +54,16 @@ final class WarmUpLoad implements AutoCloseable {
 
     private final WarmUpTokens tokens;
     private final List<ClientProfile> profiles;
+    private final List<Node> nodes;
     private List<StreamSession> sessions = List.of();
     private int pendingCount;
-    private int spikeCount;
+    private long nextEvictionCount;
     private volatile Pattern pattern = Pattern.MIXED_BURSTS;
 
     WarmUpLoad(PrivateFederation federation, WarmUpTokens tokens) {
         this.tokens = tokens;
         profiles = federation.getProfiles();
+        nodes = federation.getDaemon().getHost().getNodes();
         reconnect();
         eventLoop.execute(this::sendBurst);
     }
@@ -87,7 +94,13 @@ final class WarmUpLoad implements AutoCloseable {
         boolean isSmall = current == Pattern.MIXED_BURSTS && random.nextInt(BURSTS_PER_LARGE_BURST) > 0;
         // The window opens with the verdicts, since interpreted code would let a full one time out.
         int windowSize = (int) Math.min(WINDOW_SIZE, MIN_WINDOW_SIZE + decidedCount.get() / 8);
-        sendUpdates(Math.min(1 + random.nextInt(isSmall ? 16 : current.maxBurstSize), windowSize - pendingCount));
+        if (current != Pattern.PAUSE) {
+            sendUpdates(Math.min(1 + random.nextInt(isSmall ? 16 : current.maxBurstSize), windowSize - pendingCount));
+        }
+        if (current == Pattern.LARGE_BURSTS && decidedCount.get() >= nextEvictionCount) {
+            nextEvictionCount = decidedCount.get() + VERDICTS_PER_EVICTION;
+            nodes.forEach(Node::evictAnswers);
+        }
         if (!eventLoop.isShuttingDown()) {
             eventLoop.schedule(this::sendBurst, current.intervalMicros, TimeUnit.MICROSECONDS);
         }
@@ -97,17 +110,9 @@ final class WarmUpLoad implements AutoCloseable {
         pattern = newPattern;
     }
 
-    /**
-     * Sends more updates at once than in any earlier call. Compiled code thus meets empty pools, growing tables and
-     * overload here, and is not discarded for them in the first reset.
-     */
-    void sendSpike() {
-        int updateCount = ++spikeCount * SPIKE_GROWTH;
+    /** Sends {@code updateCount} updates at once. Compiled code thus meets empty pools, growing tables and overload here. */
+    void sendSpike(int updateCount) {
         eventLoop.execute(() -> sendUpdates(updateCount));
-    }
-
-    boolean hasSentSpike() {
-        return spikeCount > 0;
     }
 
     private void sendUpdates(int updateCount) {
@@ -125,7 +130,7 @@ final class WarmUpLoad implements AutoCloseable {
             if (operation < 11) {
                 session.announce(0, random.nextInt(ROUTE_IDS_PER_VERIFIER), update);
             } else {
-                session.verify(0, update, false);
+                session.verify(0, update, random.nextInt(REQUESTS_PER_EVIDENCE) == 0);
             }
         }
     }

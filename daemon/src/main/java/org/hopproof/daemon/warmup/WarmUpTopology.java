@@ -17,7 +17,7 @@ final class WarmUpTopology {
     private static final int TRANSIT_COUNT = 5 * MEMBER_COUNT / 16;
 
     /** Each leak may open an incident, whose code a small machine has no time to compile. */
-    private static final int ROUTES_PER_LEAK = WarmUp.IS_SMALL_MACHINE ? 100 : 25;
+    static final int ROUTES_PER_LEAK = WarmUp.IS_SMALL_MACHINE ? 100 : 25;
 
     private static final int FIRST_STUB = CORE_COUNT + TRANSIT_COUNT + 1;
 
@@ -60,8 +60,13 @@ final class WarmUpTopology {
 
     /** Fills the cleared {@code update} with a route of any role, sometimes a leaked one, and returns its verifier. */
     static int drawRoute(SplittableRandom random, Update update) {
-        // The chain runs from the verifier up to the core and down to the origin.
         int verifier = 1 + random.nextInt(MEMBER_COUNT);
+        drawRoute(random, verifier, ROUTES_PER_LEAK, update);
+        return verifier;
+    }
+
+    static void drawRoute(SplittableRandom random, int verifier, int routesPerLeak, Update update) {
+        // The chain runs from the verifier up to the core and down to the origin.
         int top = climbToCore(random, verifier, update);
         int origin = FIRST_STUB + random.nextInt(MEMBER_COUNT - FIRST_STUB + 1);
         int transit = getProvider(origin, random.nextInt(2));
@@ -73,7 +78,7 @@ final class WarmUpTopology {
         for (int count = random.nextInt(4) == 0 ? 3 : 1; count > 0; count--) {
             update.addAsn(origin);
         }
-        if (random.nextInt(ROUTES_PER_LEAK) == 0) {
+        if (random.nextInt(routesPerLeak) == 0) {
             int otherProvider = getProvider(origin, transit == getProvider(origin, 0) ? 1 : 0);
             update.addAsn(otherProvider);
             addIrregularHops(random, otherProvider, update);
@@ -85,7 +90,6 @@ final class WarmUpTopology {
         update.ipVersion = variant == 3 ? 0 : variant < 7 ? 6 : 4;
         update.prefixLength = update.ipVersion == 0 ? 0 : 24;
         update.prefixHigh = update.ipVersion == 0 ? 0 : random.nextLong() << 40;
-        return verifier;
     }
 
     /** Adds what is rare in a real table: a long path, an ASN that runs no node, a link that nobody lists, AS 0. */

@@ -2,10 +2,8 @@ package org.hopproof.router.bgp;
 
 import java.io.IOException;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.concurrent.CopyOnWriteArrayList;
 import org.hopproof.router.enforcement.EnforcedRouter;
 import org.hopproof.router.enforcement.EnforcementRules;
 import org.hopproof.router.session.ConfiguredRouter;
@@ -29,7 +27,7 @@ public final class BgpSpeaker {
     private final RouterContext context;
 
     /** The routers of all listeners. A confederation has a listener for each member, and routes pass between them. */
-    private final List<RouterState> networkRouters = new CopyOnWriteArrayList<>();
+    private final NetworkRouters networkRouters = new NetworkRouters();
 
     /** Creates the speaker of one network. */
     public BgpSpeaker(RouterContext context) {
@@ -54,14 +52,12 @@ public final class BgpSpeaker {
                 RouterState state = new RouterState(
                         router.getAddress(), EnforcementRules.DEFAULT, context.getEventLoop(), networkRouters);
                 states.put(router, state);
-                networkRouters.add(state);
                 registry.addRouter(state);
             }
 
             @Override
             public void removeRouter(ConfiguredRouter router) {
                 RouterState state = Objects.requireNonNull(states.remove(router));
-                networkRouters.remove(state);
                 registry.removeRouter(state);
             }
         });

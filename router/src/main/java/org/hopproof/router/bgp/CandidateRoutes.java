@@ -47,7 +47,11 @@ final class CandidateRoutes implements RouteStore.Owner {
     final InheritingAggregates inheritingAggregates;
     private final int routerId;
     private final Update cover = new Update();
+    private final Update changedPrefix = new Update();
     private final RouterConnection connection;
+
+    /** Whether {@link NetworkRouters} counts the routes of {@link #usableIndices}. */
+    private boolean isInNetworkFilter;
 
     /** The detail of a route's set is its handle in {@link #attributeTable}. */
     private final AttributeSets sets;
@@ -96,6 +100,7 @@ final class CandidateRoutes implements RouteStore.Owner {
         prefixes = store.getPrefixes();
         inheritingAggregates = new InheritingAggregates(prefixes);
         returnedRoutes = new ReturnedRoutes(this, awaitedFamilies, connection);
+        isInNetworkFilter = router.networkRouters.addTable(this);
     }
 
     int getCapacity() {
@@ -159,7 +164,11 @@ final class CandidateRoutes implements RouteStore.Owner {
         boolean isUsable = isAccepted(index) && (verdictCodes[index] != NO_VERDICT || !store.isPending(index));
         if (isUsable != usableIndices.get(index)) {
             usableIndices.set(index, isUsable);
-            returnedRoutes.enforcer.onUsabilityChange(index, isUsable);
+            prefixes.readPrefix(index, changedPrefix);
+            if (isInNetworkFilter) {
+                router.networkRouters.countRoute(changedPrefix, isUsable ? 1 : -1);
+            }
+            returnedRoutes.enforcer.onUsabilityChange(index, changedPrefix, isUsable);
         }
     }
 
@@ -424,6 +433,14 @@ final class CandidateRoutes implements RouteStore.Owner {
     }
 
     void close() {
+        if (isInNetworkFilter) {
+            isInNetworkFilter = false;
+            usableIndices.stream().forEach(index -> {
+                prefixes.readPrefix(index, changedPrefix);
+                router.networkRouters.countRoute(changedPrefix, -1);
+            });
+        }
+        router.networkRouters.removeTable(this);
         returnedRoutes.close();
         attributeTable.close();
     }

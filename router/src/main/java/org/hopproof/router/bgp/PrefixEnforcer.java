@@ -46,7 +46,6 @@ final class PrefixEnforcer {
     private final FibSuppressionDetector fibSuppression;
     private final ForeignRejections foreignRejections;
     private final Update prefix;
-    private final Update changedPrefix = new Update();
 
     /** {@code changeListener} gets each prefix that must be decided again, and {@code timeoutListener} deferred routes. */
     PrefixEnforcer(
@@ -151,9 +150,8 @@ final class PrefixEnforcer {
                 + " stay in use for those prefixes");
     }
 
-    /** Follows a route that has become usable for more specific prefixes, or has ceased to be. */
-    void onUsabilityChange(int index, boolean isUsable) {
-        routes.prefixes.readPrefix(index, changedPrefix);
+    /** Follows a route of {@code changedPrefix} that has become usable for more specific prefixes, or has ceased to be. */
+    void onUsabilityChange(int index, Update changedPrefix, boolean isUsable) {
         if (limit.mayHaveLongerPrefix(changedPrefix.ipVersion, changedPrefix.prefixLength)
                 && !routes.hasUsableSibling(index)) {
             limit.handleCoverChange(PrefixKey.create(changedPrefix, changedPrefix.prefixLength), isUsable);
@@ -285,7 +283,7 @@ final class PrefixEnforcer {
      */
     private boolean deferPrefix(int rejectedIndex) {
         return !hasSibling(index -> writer.getReturnedCode(index) == RouterCommunities.EXTERNAL_ALTERNATIVE)
-                && routes.router.hasRouteAtOtherRouter(prefix, this::matchesInternalAlternatives)
+                && routes.router.networkRouters.hasOtherRoute(routes, prefix, this::matchesInternalAlternatives)
                 && deferredPrefixes.deferRoute(rejectedIndex);
     }
 

@@ -3,11 +3,9 @@ package org.hopproof.router.bgp;
 import io.netty.channel.EventLoop;
 import io.netty.util.NetUtil;
 import java.net.InetAddress;
-import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.IntPredicate;
 import org.hopproof.core.path.Update;
 import org.hopproof.formats.bgp.Family;
 import org.hopproof.router.enforcement.EnforcedRouter;
@@ -26,9 +24,9 @@ import org.jspecify.annotations.Nullable;
  * the methods of {@link EnforcedRouter}, which are thread-safe.
  */
 final class RouterState implements EnforcedRouter {
+    final NetworkRouters networkRouters;
     private final String address;
     private final EventLoop eventLoop;
-    private final Collection<RouterState> networkRouters;
     private EnforcementRules rules;
     private Mode mode;
     private volatile RouterEnforcement status;
@@ -42,8 +40,7 @@ final class RouterState implements EnforcedRouter {
     private @Nullable VerdictSender sender;
 
     /** {@code networkRouters} are all routers of the network, which share {@code eventLoop}. */
-    RouterState(
-            InetAddress address, EnforcementRules rules, EventLoop eventLoop, Collection<RouterState> networkRouters) {
+    RouterState(InetAddress address, EnforcementRules rules, EventLoop eventLoop, NetworkRouters networkRouters) {
         this.address = NetUtil.toAddressString(address);
         this.eventLoop = eventLoop;
         this.networkRouters = networkRouters;
@@ -113,18 +110,6 @@ final class RouterState implements EnforcedRouter {
 
     boolean isReportOnly() {
         return mode == Mode.REPORT_ONLY;
-    }
-
-    /** Returns whether another router has a usable eBGP route for {@code prefix} whose path hash passes the filter. */
-    boolean hasRouteAtOtherRouter(Update prefix, IntPredicate pathHashFilter) {
-        for (RouterState other : networkRouters) {
-            if (other != this
-                    && other.routes != null
-                    && other.routes.hasAcceptedExternalRoute(prefix, pathHashFilter)) {
-                return true;
-            }
-        }
-        return false;
     }
 
     void setCandidateSession(BgpSession session, CandidateRoutes sessionRoutes) {

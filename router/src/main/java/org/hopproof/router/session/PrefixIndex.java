@@ -212,7 +212,7 @@ public final class PrefixIndex {
                 : SecretHash.hashLong(key);
     }
 
-    static long hashPrefix(Update route) {
+    public static long hashPrefix(Update route) {
         long key = packKey(route);
         return isLong(key) ? hashLongPrefix(key, route.prefixHigh, route.prefixLow) : SecretHash.hashLong(key);
     }

@@ -36,6 +36,12 @@ public record RouterStatus(
         return ConfiguredRouter.describeSession(protocol.toUpperCase(Locale.ROOT), address);
     }
 
+    /** Returns whether {@code clientName} is from {@link #describeSession}. */
+    public static boolean isRouterSession(String clientName) {
+        return clientName.startsWith(describeBgpSession(""))
+                || clientName.startsWith(ConfiguredRouter.describeSession("BMP", ""));
+    }
+
     public static String describeBgpSession(String address) {
         return ConfiguredRouter.describeSession("BGP", address);
     }

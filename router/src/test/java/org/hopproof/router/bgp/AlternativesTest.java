@@ -8,8 +8,10 @@ import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Queue;
+import org.hopproof.core.path.Update;
 import org.hopproof.formats.bgp.Family;
 import org.hopproof.formats.bgp.OpenMessage;
+import org.hopproof.formats.text.PrefixText;
 import org.hopproof.router.enforcement.Mode;
 import org.hopproof.router.enforcement.RejectedRoute.Action;
 import org.junit.jupiter.api.Test;
@@ -192,6 +194,28 @@ class AlternativesTest extends BgpSessionTestBase {
         TestRouter other = new TestRouter(new BgpSession(settings, configuredRouter, createState()));
         exchange(other, encodeOpen(createOpen(ASN, ALL, ALL)) + KEEPALIVE + ROUTE);
         return establish(ALL, ALL);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aRouteAtOneOfManyRoutersDefersARejectionUntilItsWithdrawalOrTheEndOfItsSession(boolean isWithdrawn) {
+        for (int count = 0; count < NetworkRouters.MAX_UNFILTERED_COUNT; count++) {
+            exchange(
+                    new TestRouter(new BgpSession(settings, verifier.createRouter(settings, memory), createState())),
+                    encodeOpen(createOpen(ASN, ALL, ALL)) + KEEPALIVE);
+        }
+        TestRouter other = new TestRouter(new BgpSession(settings, configuredRouter, createState()));
+        exchange(other, encodeOpen(createOpen(ASN, ALL, ALL)) + KEEPALIVE + ROUTE);
+        TestRouter router = establish(ALL, ALL);
+        assertThat(exchange(router, LEAK)).isEmpty();
+        exchange(router, encodeWithdrawal(6));
+        Update prefix = new Update();
+        PrefixText.parse("192.0.2.0/24", prefix);
+        assertThat(networkRouters.mayHavePrefix(prefix)).isTrue();
+
+        other.send(isWithdrawn ? encodeWithdrawal(5) : encodeMessage(3, "0602"));
+        assertThat(networkRouters.mayHavePrefix(prefix)).isFalse();
+        assertThat(exchange(router, LEAK)).containsExactly(REJECTION);
     }
 
     @Test

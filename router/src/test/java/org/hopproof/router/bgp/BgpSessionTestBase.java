@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.hopproof.formats.bgp.TestMessages.*;
 
 import java.net.InetAddress;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -39,16 +38,15 @@ abstract class BgpSessionTestBase {
     static final String REFLECTION = encodeAttribute(0x80, 9, "0a000002") + encodeAttribute(0x80, 10, "0a000001");
 
     final ManualVerifier verifier = new ManualVerifier();
-    final List<RouterState> states = new ArrayList<>();
+    final NetworkRouters networkRouters = new NetworkRouters();
     final RouterState state = createState();
     final RouterMemory memory = new RouterMemory(16 << 20);
     BgpSettings settings = new BgpSettings(ASN, null, List.of("127.0.0.1"), null, null);
     ConfiguredRouter configuredRouter = verifier.createRouter(settings, memory);
 
     RouterState createState() {
-        states.add(new RouterState(
-                InetAddress.getLoopbackAddress(), EnforcementRules.DEFAULT, verifier.getEventLoop(), states));
-        return states.get(states.size() - 1);
+        return new RouterState(
+                InetAddress.getLoopbackAddress(), EnforcementRules.DEFAULT, verifier.getEventLoop(), networkRouters);
     }
 
     static String encodeRoute(int pathId, String attributes) {
