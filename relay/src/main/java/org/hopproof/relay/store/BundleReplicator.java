@@ -398,7 +398,11 @@ final class BundleReplicator implements Downloader.Listener {
     private void announceBundle(BundleHeader header) {
         Map<Integer, BundleHeader> announced = header.isExpiring() ? announcedExpiringHeaders : announcedHeaders;
         if (!header.equals(announced.put(header.getProver(), header))) {
-            topology.getConnectedRelays().forEach(index -> sendHeader(index, BundleFrames.ANNOUNCE, header));
+            // A relay relies on announcements once its own end of the link is ready, which may precede this end's first
+            // pong.
+            for (int index = 0; index < topology.getRelayCount(); index++) {
+                sendHeader(index, BundleFrames.ANNOUNCE, header);
+            }
         }
     }
 
@@ -420,6 +424,7 @@ final class BundleReplicator implements Downloader.Listener {
 
     /** Follows the end of the connection that carries a peer's chunks. */
     void handleDisconnect(int peerId) {
+        topology.recordDisconnect(peerId);
         downloader.failSource(peerId);
     }
 
@@ -492,7 +497,12 @@ final class BundleReplicator implements Downloader.Listener {
 
     /** Returns whether a header shows that the network seals its current epoch, and the bundle has yet to arrive. Thread-safe. */
     boolean isFetching(int asn, int epoch) {
-        return getMainFetches(asn).stream().anyMatch(fetch -> fetch.header.getEpoch() == epoch);
+        for (Fetch fetch : getFetches(asn)) {
+            if (!fetch.header.isExpiring() && fetch.header.getEpoch() == epoch) {
+                return true;
+            }
+        }
+        return false;
     }
 
     private void sendHeader(int peerId, int operation, BundleHeader header) {

@@ -29,8 +29,11 @@ import org.hopproof.relay.link.Timing;
  */
 public final class BundleService implements AutoCloseable {
 
-    /** About the chunks of the {@link Downloader}'s whole window. Past it, a flood of replies would starve the offers. */
-    private static final int REPLIES_PER_TASK = 64;
+    /**
+     * Of each inbox; about the chunks of the {@link Downloader}'s whole window. Past it, a flood of replies would starve the
+     * offers. What one task sends to a peer leaves in one write.
+     */
+    private static final int FRAMES_PER_TASK = 64;
 
     private final BundleStore store;
     private final BundlePeers peers;
@@ -114,11 +117,10 @@ public final class BundleService implements AutoCloseable {
     }
 
     private void drainInbox() {
-        int replyCount = 0;
-        while (replyCount < REPLIES_PER_TASK && handleNextFrame(replyInbox)) {
-            replyCount++;
-        }
-        handleNextFrame(inbox);
+        runStep(() -> {
+            handleFrames(replyInbox, FRAMES_PER_TASK);
+            handleFrames(inbox, FRAMES_PER_TASK);
+        });
         synchronized (inbox) {
             isDrainPending = !inbox.isEmpty() || !replyInbox.isEmpty();
             if (!isDrainPending) {
@@ -129,17 +131,21 @@ public final class BundleService implements AutoCloseable {
         eventLoop.schedule(this::drainInbox, 0, TimeUnit.NANOSECONDS);
     }
 
-    /** Returns false if {@code queue} is empty. */
-    private boolean handleNextFrame(FairQueue queue) {
-        byte[] bytes;
-        synchronized (inbox) {
-            bytes = queue.pollFrame();
-        }
-        if (bytes != null) {
+    /** Stops early after a frame's worth of headers, each of which may need a signature check. */
+    private void handleFrames(FairQueue queue, int maxCount) {
+        int headerBytes = 0;
+        for (int count = 0; count < maxCount && headerBytes < Frames.MAX_LENGTH; count++) {
+            byte[] bytes;
+            synchronized (inbox) {
+                bytes = queue.pollFrame();
+            }
+            if (bytes == null) {
+                return;
+            }
             ByteBuf frame = Unpooled.wrappedBuffer(bytes);
-            runStep(() -> replicator.handleFrame(frame.getInt(Frames.SOURCE_HOST), frame));
+            headerBytes += BundleFrames.getOperation(frame) == BundleFrames.DATA ? 0 : bytes.length;
+            replicator.handleFrame(frame.getInt(Frames.SOURCE_HOST), frame);
         }
-        return bytes != null;
     }
 
     /** Follows the end of the connection that carries a peer's chunks. */

@@ -32,6 +32,11 @@ final class RelayTopology {
     private final BundlePeers peers;
     private final Ticker ticker;
     private final Int2ObjectOpenHashMap<Suspension> suspensions = new Int2ObjectOpenHashMap<>();
+
+    /** The relays whose present link {@link #update} has reported. */
+    private IntSet knownRelays = new IntOpenHashSet();
+
+    private int relayCount;
     private IntList connectedRelays = IntList.of();
     private IntList nearRelays = IntList.of();
 
@@ -42,13 +47,23 @@ final class RelayTopology {
 
     /** Reads the state of the links, and returns the relays that have connected since the last call. */
     IntSet update(int relayCount) {
-        IntList previous = connectedRelays;
+        this.relayCount = relayCount;
         connectedRelays = IntArrayList.toList(
                 IntStream.range(0, relayCount).filter(index -> peers.getRoundTripMillis(index) >= 0));
         nearRelays = IntArrayList.toList(connectedRelays.intStream().filter(this::isNear));
         IntSet added = new IntOpenHashSet(connectedRelays);
-        previous.forEach(added::remove);
+        added.removeAll(knownRelays);
+        knownRelays = new IntOpenHashSet(connectedRelays);
         return added;
+    }
+
+    /** Makes the peer new to the next {@link #update}, even if it has reconnected by then: announcements were lost meanwhile. */
+    void recordDisconnect(int peerId) {
+        knownRelays.remove(peerId);
+    }
+
+    int getRelayCount() {
+        return relayCount;
     }
 
     IntList getConnectedRelays() {

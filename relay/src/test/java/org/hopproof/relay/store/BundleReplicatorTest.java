@@ -59,6 +59,39 @@ class BundleReplicatorTest {
         return bundle;
     }
 
+    /** Returns a bundle whose network has committed so long ago that the relays hardly ask for it any more. */
+    private Bundle createLateBundle() {
+        addRelays(2, 1, CAPACITY_BYTES);
+        Member member = relays.addMember(0);
+        member.commitEpoch(1);
+        relays.advanceMillis(30_000);
+        return member.createBundle(1, 32);
+    }
+
+    @Test
+    void announcementLostWithALinkThatReopensBetweenTwoTicksCausesAQuery() {
+        Bundle bundle = createLateBundle();
+        relays.nodes.get(0).filter = frame -> false;
+        relays.offerBundle(0, bundle);
+        relays.advanceUntil(() -> hasBundle(relays.nodes.get(0), bundle));
+
+        relays.nodes.get(0).filter = frame -> true;
+        relays.nodes.get(1).replicator.handleDisconnect(0);
+
+        assertThat(waitUntilSpread(List.of(bundle))).isLessThan(500);
+    }
+
+    @Test
+    void announcementReachesARelayWhoseFirstPongIsOutstanding() {
+        Bundle bundle = createLateBundle();
+        relays.nodes.get(0).hasPongs = false;
+        relays.advanceMillis(Timing.PROBE_INTERVAL_MILLIS);
+
+        relays.offerBundle(0, bundle);
+
+        assertThat(waitUntilSpread(List.of(bundle))).isLessThan(500);
+    }
+
     @Test
     void expiringBundleIsEvictedForTheMainBundleOfAnyNetwork() {
         long capacityBytes = 2 * 32 * (16 + Member.SEALED_LENGTH);

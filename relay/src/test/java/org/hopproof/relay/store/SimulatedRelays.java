@@ -61,6 +61,9 @@ final class SimulatedRelays implements AutoCloseable {
         /** May alter a frame that this relay sends, and drops it by returning false. */
         Predicate<ByteBuf> filter = frame -> true;
 
+        /** If false, the links to other relays carry frames, but have no round trip yet. */
+        boolean hasPongs = true;
+
         private final Map<Integer, Long> connectionEndNanos = new HashMap<>();
         private long sendEndNanos;
         private long receiveEndNanos;
@@ -85,6 +88,10 @@ final class SimulatedRelays implements AutoCloseable {
 
         @Override
         public int getRoundTripMillis(int peerId) {
+            return hasPongs || peerId < 0 ? getTrueRoundTripMillis(peerId) : -1;
+        }
+
+        private int getTrueRoundTripMillis(int peerId) {
             return peerId == index ? -1 : peerId < 0 || nodes.get(peerId).site == site ? 2 : 200;
         }
 
@@ -104,7 +111,7 @@ final class SimulatedRelays implements AutoCloseable {
                         + (target.site == site ? 0 : (long) (frame.writerIndex() * distantNanosPerByte));
                 connectionEndNanos.put(peerId, endNanos);
                 scheduleTask(
-                        endNanos + getRoundTripMillis(peerId) * NANOS_PER_MILLI / 2,
+                        endNanos + getTrueRoundTripMillis(peerId) * NANOS_PER_MILLI / 2,
                         () -> target.queueFrame(index, frame));
             }
         }
