@@ -7,12 +7,12 @@ package org.hopproof.net;
  */
 final class PollInterval {
     /** The interval of a loop that is always busy. */
-    static final long MAX_NANOS = 4_000_000;
+    static final long MAX_NANOS = 8_000_000;
 
     /** Below this share, a pause joins too few events to pay for its own wake-up. */
-    private static final double MIN_BUSY_SHARE = 0.25;
+    private static final double MIN_BUSY_SHARE = 0.15;
 
-    /** The time constant of {@link #busyShare}. One pass of the longest interval moves it by an eighth. */
+    /** The time constant of {@link #busyShare}. One pass of the longest interval moves it by a fifth. */
     private static final long AVERAGING_NANOS = 32_000_000;
 
     private double busyShare;

@@ -39,7 +39,7 @@ class PollIntervalTest {
     void loopRespondsAtOnceAfterAnIdleTime() {
         runSecond(0.9, 0);
 
-        interval.recordPass(POLL_COST_NANOS, 100_000_000);
+        interval.recordPass(POLL_COST_NANOS, 200_000_000);
 
         assertThat(interval.getNanos()).isZero();
     }

@@ -10,14 +10,17 @@ import org.hopproof.relay.link.Timing;
 final class LookupWindow {
     static final int MIN_SIZE = 4;
 
+    /** Covers a saturated event loop, whose round trip includes its own pause between two polls and the relay's. */
+    private static final int MAX_SIZE = 8_192;
+
     /** Longer than the wait at a relay that is overloaded, so that its grant alone decides there. */
     private static final int MAX_QUEUE_MILLIS = 2 * SharedWindow.QUEUE_MILLIS;
 
     /** The wait at which the window settles when it limits the link, and the relay's grant does not. */
     private static final int OWN_QUEUE_MILLIS = SharedWindow.QUEUE_MILLIS + Timing.TIMER_MILLIS;
 
-    private int grantedSize = SealedAnswerSource.MAX_WINDOW_SIZE;
-    private int deliverableSize = SealedAnswerSource.MAX_WINDOW_SIZE;
+    private int grantedSize = SealedAnswerSource.INITIAL_WINDOW_SIZE;
+    private int deliverableSize = SealedAnswerSource.INITIAL_WINDOW_SIZE;
 
     /** The wait of a lookup that has no others of this link before it. */
     private int baseMillis;
@@ -78,7 +81,7 @@ final class LookupWindow {
         int size = queueSize * limitMillis / Math.max(Timing.TIMER_MILLIS, waitMillis);
         // Without the least growth, a route whose delay is just within the limit would keep the window at any size.
         int grownSize = Math.max(deliverableSize, Math.max(size, queueSize + queueSize / 4));
-        deliverableSize = Math.min(SealedAnswerSource.MAX_WINDOW_SIZE, waitMillis > limitMillis ? size : grownSize);
+        deliverableSize = Math.min(MAX_SIZE, waitMillis > limitMillis ? size : grownSize);
     }
 
     /** A wait that a shorter queue has not shortened is that of the route. */

@@ -76,9 +76,12 @@ final class RelayedLookups implements SealedAnswerSource, LookupFrames.ResultLis
     @Override
     public int getWindowSize() {
         if (!first.isUsable() && !second.isUsable()) {
-            return MAX_WINDOW_SIZE;
+            return INITIAL_WINDOW_SIZE;
         }
-        return Math.min(MAX_WINDOW_SIZE, getUsefulSize(first) + getUsefulSize(second));
+        int firstSize = getUsefulSize(first);
+        int secondSize = getUsefulSize(second);
+        // Beyond its initial size, the window is one that a single relay delivers, should the other fail.
+        return Math.max(Math.min(INITIAL_WINDOW_SIZE, firstSize + secondSize), Math.max(firstSize, secondSize));
     }
 
     /** New lookups avoid a relay that lags, so its window would only lengthen the other's queue. */

@@ -4,8 +4,8 @@ import io.netty.channel.EventLoop;
 
 /** Fetches sealed answers from the host's own relays for one event loop, in batches. Confined to that event loop. */
 public interface SealedAnswerSource {
-    /** Allows an event loop 100,000 lookups a second at a round trip of 20 ms. */
-    int MAX_WINDOW_SIZE = 2_048;
+    /** Allows an event loop 100,000 lookups a second at a round trip of 20 ms. The window exceeds it only at a relay that is faster. */
+    int INITIAL_WINDOW_SIZE = 2_048;
 
     /** Opens the source of an event loop. Thread-safe. */
     @FunctionalInterface
@@ -47,7 +47,7 @@ public interface SealedAnswerSource {
      * loop's share of its relays. Further lookups are still accepted, and delay only this event loop's own.
      */
     default int getWindowSize() {
-        return MAX_WINDOW_SIZE;
+        return INITIAL_WINDOW_SIZE;
     }
 
     /** Returns how long a lookup that is sent now will probably take, its round trip included. */

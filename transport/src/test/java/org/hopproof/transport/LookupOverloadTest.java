@@ -33,6 +33,7 @@ class LookupOverloadTest implements SealedAnswerSource.Listener {
     private final Int2IntOpenHashMap startMillisByTag = new Int2IntOpenHashMap();
     private final IntSummaryStatistics answerMillis = new IntSummaryStatistics();
     private final IntSummaryStatistics missMillis = new IntSummaryStatistics();
+    private int grant = SealedAnswerSource.INITIAL_WINDOW_SIZE;
     private boolean isTimerRunning;
     private int nowMillis;
     private int nextTag;
@@ -118,7 +119,7 @@ class LookupOverloadTest implements SealedAnswerSource.Listener {
         void sendResult(int position) throws IOException {
             ByteBuf frame = Unpooled.buffer();
             Frames.beginFrame(frame, Frames.LOOKUP_RESULTS, 0);
-            frame.setInt(LookupFrames.GRANT, SealedAnswerSource.MAX_WINDOW_SIZE);
+            frame.setInt(LookupFrames.GRANT, grant);
             lookups.receiveResults(
                     this, frame.writeInt(position).writeShort(Long.BYTES).writeLong(0));
         }
@@ -198,10 +199,23 @@ class LookupOverloadTest implements SealedAnswerSource.Listener {
     @Test
     void aWholeWindowAtBusyRelaysCausesNoMiss() throws IOException {
         setRates(2_500, 2_500);
-        offerLookups(SealedAnswerSource.MAX_WINDOW_SIZE);
+        offerLookups(SealedAnswerSource.INITIAL_WINDOW_SIZE);
         runLoad(0, 450);
 
-        assertThat(answerMillis.getCount()).isEqualTo(SealedAnswerSource.MAX_WINDOW_SIZE);
+        assertThat(answerMillis.getCount()).isEqualTo(SealedAnswerSource.INITIAL_WINDOW_SIZE);
+    }
+
+    @Test
+    void windowExceedsItsInitialSizeOnlyAtFastRelays() throws IOException {
+        grant = Integer.MAX_VALUE;
+        setRates(10_000, 10_000);
+        runLoad(40_000, 500);
+        assertThat(lookups.getWindowSize()).isLessThanOrEqualTo(SealedAnswerSource.INITIAL_WINDOW_SIZE);
+
+        setRates(200_000, 200_000);
+        runLoad(500_000, 500);
+
+        assertThat(lookups.getWindowSize()).isEqualTo(4 * SealedAnswerSource.INITIAL_WINDOW_SIZE);
     }
 
     @Test
@@ -320,7 +334,7 @@ class LookupOverloadTest implements SealedAnswerSource.Listener {
     @Test
     void minimalProgressHoldsALookupForASecondAtMost() throws IOException {
         setRates(450, 450);
-        offerLookups(SealedAnswerSource.MAX_WINDOW_SIZE);
+        offerLookups(SealedAnswerSource.INITIAL_WINDOW_SIZE);
         runLoad(0, Timing.REPLY_TIMEOUT_MILLIS + Timing.TIMER_MILLIS);
 
         assertThat(startMillisByTag.size()).isZero();

@@ -42,7 +42,7 @@ final class LookupSimulation {
     boolean hasRelayStalls;
     boolean hasHostStalls;
 
-    /** Whether the relays send without a limit, and the hosts use {@link SealedAnswerSource#MAX_WINDOW_SIZE}. */
+    /** Whether the relays send without a limit, and the hosts use {@link SealedAnswerSource#INITIAL_WINDOW_SIZE}. */
     boolean isWindowFixed;
 
     /** Whether an uplink serves its connections in turn. Otherwise all share one unbounded FIFO queue. */
@@ -225,7 +225,7 @@ final class LookupSimulation {
                     window.recordResults(resultFrame, frame.positions.size(), nowMillis);
                     frame.receipt = resultFrame.getInt(LookupFrames.RECEIPT);
                 }
-                frame.grant = isWindowFixed ? SealedAnswerSource.MAX_WINDOW_SIZE : window.getGrant();
+                frame.grant = isWindowFixed ? SealedAnswerSource.INITIAL_WINDOW_SIZE : window.getGrant();
                 queueFrame(frame);
             }
         }
@@ -373,7 +373,8 @@ final class LookupSimulation {
             while (!deferredTags.isEmpty() && nowMillis - deferredTags.firstInt() > maxDeferralMillis) {
                 deferredTags.dequeueInt();
             }
-            int windowSize = isWindowFixed || isGreedy ? SealedAnswerSource.MAX_WINDOW_SIZE : lookups.getWindowSize();
+            int windowSize =
+                    isWindowFixed || isGreedy ? SealedAnswerSource.INITIAL_WINDOW_SIZE : lookups.getWindowSize();
             int maxOpenCount = openCount + lookupsPerPath * (windowSize - openCount);
             while (!deferredTags.isEmpty() && openCount < maxOpenCount) {
                 int tag = deferredTags.dequeueInt();

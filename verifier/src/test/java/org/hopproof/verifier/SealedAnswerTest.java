@@ -76,12 +76,12 @@ class SealedAnswerTest extends SimulationTestBase {
                         new Router(federation.createVerifier(1_000 + index).createClient("router"), 0))
                 .toList();
         routers.forEach(source -> source.session.announce(1, createSealedPath(PEERING_PATH)));
-        assertThat(federation.relay.lookupCount).isEqualTo(SealedAnswerSource.MAX_WINDOW_SIZE + 1);
+        assertThat(federation.relay.lookupCount).isEqualTo(SealedAnswerSource.INITIAL_WINDOW_SIZE + 1);
         federation.advanceTime(federation.relay.delayMillis - 1);
 
         // The admitted paths look up their other ends once they are overdue. Four rounds retry 4 paths with 6 ends.
         assertThat(federation.relay.lookupCount)
-                .isLessThanOrEqualTo(2 * (SealedAnswerSource.MAX_WINDOW_SIZE + 1) + 4 * 4 * 6);
+                .isLessThanOrEqualTo(2 * (SealedAnswerSource.INITIAL_WINDOW_SIZE + 1) + 4 * 4 * 6);
         waitUntil(20_000, () -> routers.stream().allMatch(source -> source.results.get(1L).verdict == Verdict.VALID));
         assertThat(federation.questions).isEmpty();
     }

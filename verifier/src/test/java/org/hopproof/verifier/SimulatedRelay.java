@@ -21,7 +21,7 @@ final class SimulatedRelay implements SealedAnswerSource.Factory {
     final Set<Integer> unsealedAsns = new HashSet<>();
 
     boolean isConnected = true;
-    int windowSize = SealedAnswerSource.MAX_WINDOW_SIZE;
+    int windowSize = SealedAnswerSource.INITIAL_WINDOW_SIZE;
     boolean isAwaited;
 
     /** The next lookups that end as timeouts. */

@@ -20,7 +20,7 @@ import org.hopproof.gateway.client.Frames;
  * paths whose answers have arrived before it begins more.
  */
 final class RequestLoop {
-    private static final long SLICE_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
+    private static final long SLICE_NANOS = TimeUnit.MILLISECONDS.toNanos(3);
 
     /** How often refused routes ask for spare capacity. A lookup window holds more than this much work. */
     private static final long RETRY_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
