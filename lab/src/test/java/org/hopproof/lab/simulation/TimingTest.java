@@ -58,8 +58,8 @@ class TimingTest {
     @CsvSource(
             delimiter = '|',
             value = {
-                "findEntries(count); | java.util.Arrays.fill(entryIndexes, LookupFrames.MISS);",
-                "findEntries(count); | java.util.Arrays.fill(entryIndexes, LookupFrames.AWAITED);",
+                "body = answers.bodies[index]; | body = null; outcome = LookupFrames.MISS;",
+                "body = answers.bodies[index]; | body = null; outcome = LookupFrames.AWAITED;",
                 "writeBatch(lookups, count, results); | lookups.skipBytes(lookups.readableBytes());",
                 "writeBatch(lookups, count, results); | writeBatch(lookups, count, results);"
                         + " results.put(results.position() - 1, (byte) ~results.get(results.position() - 1));"
