@@ -66,6 +66,7 @@ the [manual](../docs/README.md) describes the present.
 - [pacing](pacing.md): One rule for the poll interval, and why pacing caused none of three missed goals.
 - [live-questions](live-questions.md): A trace of where a live question waits, and the physical limit between continents.
 - [bytes-and-threads](bytes-and-threads.md): The cost of links, streams, the relay's lookup and the load generator; JVM options that failed.
+- [answer-index](answer-index.md): The relay's flat index, where bundles could lie, and why results stay inside TLS.
 - [client-send-rate](client-send-rate.md): A flood of known paths, and the client's limit.
 
 ## The verifier

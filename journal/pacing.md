@@ -31,6 +31,28 @@ So pacing gains 10% under load and nothing below a quarter, where it doubles the
 On 32 idle cores with 40,000 networks, 8 ms from 15% had 9 to 15 points more in time than 4 ms at 3,000,000/s in four of six labs, and up to 2 fewer in the others. It always ran after 4 ms, when less was being compiled, so that is no proof.
 It also needs a window above 2,048 lookups, since two such intervals make a round trip. It is the first thing to try again.
 
+## 8 ms, and passes of 3 ms
+
+`mass-reset --networks 40000 --duration 2` on 32 idle cores, in three labs. A throwaway build changed the constants between phases, in a different order in each lab. The virtual CPUs waited 8 to 12 s for their host in each, and no verdict was wrong.
+Each row has six phases at 2,500,000/s. The means leave out three phases in which the hosts' kernel time tripled or their pauses exceeded 800 ms.
+
+| Longest interval, least busy share | Window | New updates in a pass | Hosts, µs a question | Relays | In time, % | p50, ms |
+|---|---|---|---|---|---|---|
+| 4 ms, 25% | 2,048 | 1 ms | 7.02 | 1.18 | 96.4, 98.6, 98.7, 99.7, 99.7, 100 | 12 to 40 |
+| 8 ms, 15% | 8,192 | 1 ms | 6.81 | 1.14 | 98.3, 98.3, 99.2, 99.5, 100, 100 | 21 to 46 |
+| **8 ms, 15%** | 8,192 | **3 ms** | **6.43** | **1.08** | 84.2 (left out), 99.5, 100, 100, 100, 100 | 19 to 40 |
+| 16 ms, 10% | 8,192 | 6 ms | 6.35 | 1.04 | 93.5 and 94.1 (left out), 96.5, 100, 100, 100 | 38 to 60 |
+
+A saturated loop always has a task, so it never pauses; there the length of a pass sets the batch. An earlier trial of 3 ms by itself had shown no gain ([bytes-and-threads](bytes-and-threads.md#what-failed)).
+
+| 300,000/s, one phase in each lab | Hosts, µs a question | Relays | p50, ms | p99.9, ms |
+|---|---|---|---|---|
+| 4 ms, 25% | 19.6, 18.9, 18.2 | 5.2, 5.5, 4.9 | 2.1 to 2.3 | 44.8 and 28.4 with pauses, 10.2 without |
+| 8 ms, 15% | 15.0, 15.9, 14.4 | 3.7, 3.7, 3.4 | 2.9 to 3.6 | 10.1, 11.9, 9.1, all without pauses |
+
+So the longer interval costs a millisecond at the median and nothing in the tail, which collections set. **A window that starts at 8,192 failed the overload tests:** its first burst kept slow relays late.
+It starts at 2,048, and grows beyond that only to what one relay grants and delivers in time. The table's runs had the fixed window.
+
 ## Wrong guesses: pacing caused none of the three misses
 
 | Goal | Now | What stands in the way |
