@@ -320,7 +320,7 @@ tests:
           - exp_labels: {instance: a, severity: warning}
             exp_annotations:
               summary: Other members report leaks that concern a network on a
-              description: Its routes may be leaked, or its policy may omit a provider. "hopproof status" says what to do.
+              description: Its routes may be leaked, or its policy may omit a provider. "hopproof status" says what to do, and "hopproof budget block" mutes a sender.
 
   - name: HopproofCacheFailed
     interval: 1m
