@@ -70,3 +70,11 @@ The test works because the forward depends on the accuser's link, and the attack
 since without them it looks like an omitted provider.
 
 `LeakReportsTest` has the customer's attack. `ReportExchangeTest` simulates 100,000 accusers of one network for 30 s: the victim hears in the first round, and gets 3 notices. Verifiers that are not the leaker's neighbors send nothing.
+
+## The review of the second version
+
+A model that had not built it checked it on a lab. P5, G1 and G3 to G5 held, and it reproduced one more channel against G2. Accusations were made from incidents, and an incident blames the leak nearest to the origin.
+So a neighbor X announced the invented path `X A B`. If the verifier had the link between A and B cached, the incident blamed A, and X heard nothing: one free bit about any link in 10 s.
+
+A neighbor is now accused exactly if its own two hops prove the leak. The sample and its time are chosen for each network and neighbor, over all incidents, since one notice for each incident would show the same bit.
+That costs a pass over the listed leaks every 10 s, which decodes only the paths that a neighbor leaks. What remains is that a verifier may skip the question to A if other hops were cached, which a colluding A could already see.

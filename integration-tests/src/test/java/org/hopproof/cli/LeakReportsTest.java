@@ -114,6 +114,21 @@ class LeakReportsTest {
         }
     }
 
+    /** The first path's incident blames AS4, and the last one's AS3, which hears of both. The hops of AS6 prove no leak. */
+    @Test
+    void anAccusationDependsOnlyOnTheHopsOfItsRecipient() throws Exception {
+        try (StreamRouter router = new StreamRouter(lab.getRouterProfile(2))) {
+            router.announceRoutes(0, 1, Role.CUSTOMER, 3, 4, 1);
+            waitForStatus(3, "AS2 reports that routes that you announce to it, such as 10.0.0.0/24, are leaks");
+
+            router.announceRoutes(1, 2, Role.CUSTOMER, 6, 64_999, 4, 1);
+            router.announceRoutes(2, 3, Role.CUSTOMER, 3, 4, 5);
+            router.withdrawRoutes(0, 1);
+            waitForStatus(3, "AS2 reports that routes that you announce to it, such as 10.0.2.0/24, are leaks");
+            assertThat(runAs(6, "incidents --reports")).isEmpty();
+        }
+    }
+
     /** AS6 omits AS2 on purpose, and has its route announced to AS1 alone. A report would show that AS1 is a neighbor of AS2. */
     @Test
     void aCustomerThatOmitsItsProviderLearnsNothingOfThatProvidersPeer() throws Exception {

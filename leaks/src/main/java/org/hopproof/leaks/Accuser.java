@@ -1,97 +1,125 @@
 package org.hopproof.leaks;
 
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Set;
-import java.util.function.ToLongFunction;
-import org.hopproof.core.path.Role;
+import java.util.TreeMap;
+import java.util.function.BinaryOperator;
+import java.util.stream.Stream;
 import org.hopproof.formats.text.PrefixText;
 import org.hopproof.leaks.report.ReportExchange;
 import org.hopproof.leaks.report.proto.LeakNotice.Route;
 import org.hopproof.net.Clock;
 
-/** Tells each neighbor that leaks to one of the host's networks, with a sample of the routes. Confined to the tracker's thread. */
+/**
+ * Tells each neighbor that leaks to one of the host's networks, with a sample of the routes. Confined to the tracker's thread.
+ *
+ * <p>A route's incident depends on hops beyond the neighbor, and so on the links that the verifier knows. The neighbor could
+ * test those with invented paths, so neither the content nor the time of an accusation depends on incidents.
+ */
 final class Accuser {
-    private static final int MAX_INCIDENTS_PER_ROUND = 64;
-    private static final int MAX_SCANNED_ROUTE_COUNT = 512;
+    private static final int MAX_NETWORKS_PER_ROUND = 64;
 
-    /** @param nextKey the route at which the next sample begins, so that the origins of a large leak take turns */
-    private record Progress(long sentNanos, RouteKey nextKey) {}
+    /** A scan of a network's leaks is followed by a pause of at least so many times its duration. */
+    private static final int PAUSE_FACTOR = 20;
+
+    /** @param lastOrigins by neighbor, where its last sample ended, so that the origins of a large leak take turns */
+    private record Progress(long dueNanos, Map<Integer, Integer> lastOrigins) {}
+
+    /** {@code origin} and {@code learnedFrom} are 0 unless the neighbor may forward the accusation. */
+    private record Example(RouteKey key, LeakedPath path, int origin, int learnedFrom) {
+        Route formatRoute() {
+            DecodedPath decoded = path.decode();
+            key.prefix().copyTo(decoded.route());
+            return ReportExchange.createRoute(PrefixText.format(decoded.route()), origin, learnedFrom);
+        }
+    }
 
     private final ReportExchange exchange;
     private final Clock clock;
-    private final Map<Incident, Progress> progressByIncident = new HashMap<>();
+    private final Map<Integer, Progress> progressByVerifier = new HashMap<>();
 
     Accuser(ReportExchange exchange, Clock clock) {
         this.exchange = exchange;
         this.clock = clock;
     }
 
-    /** Takes the incidents that have waited longest first. */
+    /** Takes the networks that have waited longest first. */
     void sendAccusations(Collection<Incident> incidents) {
         long nowNanos = clock.getMonotonicNanos();
-        Progress unsent = new Progress(nowNanos - 100 * ReportExchange.REPEAT_INTERVAL.toNanos(), RouteKey.FIRST);
-        progressByIncident.keySet().removeIf(incident -> !incident.hasRoutes());
-        ToLongFunction<Incident> ages =
-                incident -> nowNanos - progressByIncident.getOrDefault(incident, unsent).sentNanos;
-        List<Incident> due = incidents.stream()
-                .filter(incident -> incident.link.receiver() == incident.link.verifier()
-                        && incident.getState() == IncidentState.LEAKING
-                        && ages.applyAsLong(incident) >= ReportExchange.REPEAT_INTERVAL.toNanos())
-                .sorted(Comparator.comparingLong(ages).reversed())
-                .limit(MAX_INCIDENTS_PER_ROUND)
-                .toList();
-        for (Incident incident : due) {
-            RouteKey nextKey = sendSample(incident, progressByIncident.getOrDefault(incident, unsent).nextKey);
-            progressByIncident.put(incident, new Progress(nowNanos, nextKey));
+        Map<Integer, List<Incident>> dueIncidents = new HashMap<>();
+        for (Incident incident : incidents) {
+            int verifier = incident.link.verifier();
+            if (incident.getState() == IncidentState.LEAKING
+                    && nowNanos - getProgress(verifier, nowNanos).dueNanos >= 0) {
+                dueIncidents.computeIfAbsent(verifier, key -> new ArrayList<>()).add(incident);
+            }
         }
+        dueIncidents.keySet().stream()
+                .sorted(Comparator.comparingLong(verifier -> getProgress(verifier, nowNanos).dueNanos - nowNanos))
+                .limit(MAX_NETWORKS_PER_ROUND)
+                .forEach(verifier -> sendSamples(verifier, dueIncidents.getOrDefault(verifier, List.of())));
     }
 
-    /** Sends one route for each origin from {@code firstKey} on, and returns the key after them. */
-    private RouteKey sendSample(Incident incident, RouteKey firstKey) {
-        RouteRecords records = incident.routes.records;
-        Set<LeakedPath> seenPaths = new HashSet<>();
-        Map<Integer, Route> routesByOrigin = new LinkedHashMap<>();
-        int[] scannedCount = {0};
-        int nextIndex = incident.routes.findRoute(firstKey, index -> {
-            if (scannedCount[0]++ == MAX_SCANNED_ROUTE_COUNT
-                    || routesByOrigin.size() == ReportExchange.MAX_ROUTE_COUNT) {
-                return true;
-            }
-            LeakedRoute route = records.getRoute(index);
-            if (!route.isHeld() && seenPaths.add(route.path())) {
-                addRoute(route, incident.link, routesByOrigin);
-            }
-            return false;
-        });
-        if (!routesByOrigin.isEmpty()) {
+    private Progress getProgress(int verifier, long nowNanos) {
+        return progressByVerifier.computeIfAbsent(verifier, key -> new Progress(nowNanos, Map.of()));
+    }
+
+    private void sendSamples(int verifier, List<Incident> incidents) {
+        long startNanos = clock.getMonotonicNanos();
+        Map<Integer, Integer> previousOrigins = getProgress(verifier, startNanos).lastOrigins;
+        Map<Integer, Integer> lastOrigins = new HashMap<>();
+        collectExamples(incidents).forEach((neighbor, examples) -> {
+            int previous = previousOrigins.getOrDefault(neighbor, Integer.MAX_VALUE);
+            List<Example> sample = Stream.concat(
+                            examples.tailMap(previous, false).values().stream(),
+                            examples.headMap(previous, true).values().stream())
+                    .limit(ReportExchange.MAX_ROUTE_COUNT)
+                    .toList();
+            lastOrigins.put(neighbor, sample.get(sample.size() - 1).origin);
             exchange.sendAccusation(
-                    incident.link.verifier(), incident.link.leaker(), List.copyOf(routesByOrigin.values()));
-        }
-        return nextIndex < 0 ? RouteKey.FIRST : records.getKey(nextIndex);
+                    verifier,
+                    neighbor,
+                    sample.stream().map(Example::formatRoute).toList());
+        });
+        long pauseNanos = Math.max(
+                ReportExchange.REPEAT_INTERVAL.toNanos(), PAUSE_FACTOR * (clock.getMonotonicNanos() - startNanos));
+        progressByVerifier.put(verifier, new Progress(startNanos + pauseNanos, lastOrigins));
     }
 
-    /**
-     * Only a route that the accused has announced to the verifier itself may be reported. It names the networks to forward
-     * to only if the accused's own record says that the route came from a provider or a peer.
-     */
-    private static void addRoute(LeakedRoute route, Incident.Link link, Map<Integer, Route> routesByOrigin) {
-        DecodedPath path = route.path().decode();
-        int[] asns = path.result().asns;
-        int hopCount = path.result().hopCount;
-        if (path.route().role != Role.OBSERVER && hopCount >= 2 && asns[hopCount - 1] == link.leaker()) {
-            boolean isConfirmed = path.isFromProviderOrPeer(hopCount - 2);
-            int origin = isConfirmed ? asns[0] : 0;
-            route.key().prefix().copyTo(path.route());
-            routesByOrigin.putIfAbsent(
-                    origin,
-                    ReportExchange.createRoute(
-                            PrefixText.format(path.route()), origin, isConfirmed ? asns[hopCount - 2] : 0));
+    /** Returns, by neighbor and then by origin, the first route that the neighbor's own two hops prove to leak. */
+    private static Map<Integer, NavigableMap<Integer, Example>> collectExamples(List<Incident> incidents) {
+        Map<Integer, NavigableMap<Integer, Example>> examples = new HashMap<>();
+        Set<LeakedPath> seenPaths = new HashSet<>();
+        for (Incident incident : incidents) {
+            RouteRecords records = incident.routes.records;
+            incident.routes.findRoute(RouteKey.FIRST, index -> {
+                LeakedPath path = records.getPath(index);
+                if (path.isLeakOfNeighbor() && !records.getRoute(index).isHeld() && seenPaths.add(path)) {
+                    addExample(records.getKey(index), path, examples);
+                }
+                return false;
+            });
         }
+        return examples;
+    }
+
+    /** It names the networks to forward to only if the neighbor's own record says that the route came from a provider or a peer. */
+    private static void addExample(
+            RouteKey key, LeakedPath path, Map<Integer, NavigableMap<Integer, Example>> examples) {
+        DecodedPath decoded = path.decode();
+        int[] asns = decoded.result().asns;
+        int entryHop = decoded.result().hopCount - 2;
+        Example example = decoded.isFromProviderOrPeer(entryHop)
+                ? new Example(key, path, asns[0], asns[entryHop])
+                : new Example(key, path, 0, 0);
+        examples.computeIfAbsent(asns[entryHop + 1], neighbor -> new TreeMap<>())
+                .merge(example.origin, example, BinaryOperator.minBy(Comparator.comparing(Example::key)));
     }
 }

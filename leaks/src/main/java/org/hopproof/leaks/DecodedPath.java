@@ -4,6 +4,8 @@ import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.util.List;
+import java.util.stream.IntStream;
+import org.hopproof.core.path.Role;
 import org.hopproof.core.path.Update;
 import org.hopproof.core.verdict.Answer;
 import org.hopproof.core.verdict.Reason;
@@ -32,6 +34,15 @@ record DecodedPath(Update route, Result result) {
                 && (isProvenNotUp(leakHop - 1)
                         || result.getReceiverAnswer(leakHop - 1) == Answer.PROVIDER
                         || result.getReceiverAspaAnswer(leakHop - 1) == Answer.PROVIDER);
+    }
+
+    /** Returns whether the last two hops alone prove that the verifier's neighbor leaks. */
+    boolean isLeakOfNeighbor() {
+        int lastHop = result.hopCount - 1;
+        return route.role != Role.OBSERVER
+                && lastHop >= 1
+                && isProvenNotUp(lastHop - 1)
+                && IntStream.of(VerdictRules.findLeakHops(result, route.role)).anyMatch(hop -> hop == lastHop);
     }
 
     /** Returns whether the receiver of {@code hop} lists its sender as a provider or a peer. The sender cannot cause that. */

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * An AS path with the result that proves its leak, or that refuses it as malformed. Routes with equal ones share an
  * instance, which holds both in one array to give the collector little to do. Immutable, except for {@link #routeCount}
- * and a cache.
+ * and caches.
  */
 final class LeakedPath {
     /** This object, the array's header and a slot in a hash set. */
@@ -40,6 +40,9 @@ final class LeakedPath {
 
     /** Computed at first use, on the tracker's thread. */
     private @Nullable Attribution attribution;
+
+    /** As {@link #attribution}. */
+    private @Nullable Boolean isLeakOfNeighbor;
 
     /** Parses what {@link #encode} wrote. */
     LeakedPath(byte[] encoded) {
@@ -96,6 +99,13 @@ final class LeakedPath {
                     : path.isLeakerCertain() ? Attribution.CERTAIN : Attribution.UNCERTAIN;
         }
         return attribution;
+    }
+
+    boolean isLeakOfNeighbor() {
+        if (isLeakOfNeighbor == null) {
+            isLeakOfNeighbor = decode().isLeakOfNeighbor();
+        }
+        return isLeakOfNeighbor;
     }
 
     byte[] getEncoded() {
