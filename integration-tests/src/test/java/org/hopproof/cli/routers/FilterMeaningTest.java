@@ -79,6 +79,7 @@ class FilterMeaningTest {
         return false;
     }
 
+    /** Every pattern of this test has two facts, so each record has the marker for providers' routes. */
     private static String formatFactTable(RouteFilter filter) {
         return filter.collectFacts().stream()
                 .collect(Collectors.groupingBy(
@@ -87,7 +88,7 @@ class FilterMeaningTest {
                                 fact -> Integer.toUnsignedString(fact.candidate()), Collectors.joining(", "))))
                 .entrySet()
                 .stream()
-                .map(entry -> "route aspa " + entry.getKey() + " providers " + entry.getValue() + ";\n")
+                .map(entry -> "route aspa " + entry.getKey() + " providers " + entry.getValue() + ", 4294967295;\n")
                 .collect(Collectors.joining("", "protocol static facts { aspa { table hopproof_facts; };\n", "}\n"));
     }
 
@@ -180,19 +181,31 @@ class FilterMeaningTest {
         }
     }
 
-    /** Each host has one fact, and 10.0.N.0/24 leaks by that of host N. */
+    /** Each host has one fact that the other lacks, and 10.0.N.0/24 leaks by that of host N. */
     @ParameterizedTest
-    @CsvSource({"true, true, ''", "false, false, ''", "true, false, 10.0.2.0/24", "false, true, 10.0.1.0/24"})
+    @CsvSource({
+        "true, true, '', PEER",
+        "false, false, '', PEER",
+        "true, false, 10.0.2.0/24, PEER",
+        "false, true, 10.0.1.0/24, PEER",
+        "true, false, 10.0.2.0/24, PROVIDER",
+        "false, true, 10.0.1.0/24, PROVIDER"
+    })
     void birdIgnoresTheFactsOfAStaleHostWhileTheOtherIsFresh(
-            boolean isFirstFresh, boolean isStandbyFresh, String installedLeak, @TempDir Path directory)
+            boolean isFirstFresh,
+            boolean isStandbyFresh,
+            String installedLeak,
+            Neighbor neighbor,
+            @TempDir Path directory)
             throws Exception {
         RouterKind kind = RouterKind.CURRENT_BIRD;
         assumeTrue(
                 Namespace.isSupported("ip", "bird")
                         && RouterKind.listAvailableKinds().contains(kind),
                 "needs BIRD 3");
-        String table = "protocol static { aspa { table hopproof_%s; }; route aspa %d providers 64501; %s }\n";
-        String marker = "route aspa 4294967295 providers 0;";
+        String table = "protocol static { aspa { table hopproof_%s; }; route aspa %d providers 9, 4294967295;"
+                + " route aspa 64503 providers 9, 4294967295; %s }\n";
+        String marker = "route aspa 4294967295 providers 0, 4294967295;";
         try (Namespace router = new Namespace(directory);
                 Neighbors neighbors = new Neighbors(Files.createDirectory(directory.resolve("neighbors")))) {
             neighbors.connectRouter(router);
@@ -200,7 +213,7 @@ class FilterMeaningTest {
             neighbors.start();
             neighbors.setAnnouncements(IntStream.range(0, 3)
                     .mapToObj(number ->
-                            new Announcement(0, Neighbor.PEER, "10.0." + number + ".0/24", "64501 1" + number))
+                            new Announcement(0, neighbor, "10.0." + number + ".0/24", neighbor.asn + " 9 1" + number))
                     .toList());
             Polling.waitUntil(
                     "all routes",

@@ -8,6 +8,7 @@ import java.util.TreeMap;
 import java.util.stream.Collectors;
 import org.hopproof.router.enforcement.PrefixKey;
 import org.hopproof.router.facts.Fact;
+import org.hopproof.router.facts.LeakPattern;
 import org.hopproof.router.facts.RouteFilter;
 import org.hopproof.router.facts.RouteFilter.KeptRoute;
 
@@ -21,13 +22,22 @@ record RtrRecords(Map<Integer, List<Integer>> nonProviders, Set<KeptRoute> keptR
     /** Present while the log is fresh, so that a router prefers this host to a stale one. No valid path has AS 0. */
     static final Fact FRESH_MARKER = new Fact(-1, 0);
 
+    /** Listed by each record that a route from a provider is checked against. */
+    private static final int DOWNSTREAM_MARKER = -1;
+
     private static final int ANNOUNCE = 1;
     private static final int WITHDRAW = 0;
 
     static RtrRecords create(RouteFilter filter) {
         Set<Fact> facts = filter.collectFacts();
+        facts.removeIf(fact -> fact.candidate() == DOWNSTREAM_MARKER);
+        filter.patterns().stream()
+                .filter(pattern -> pattern.notDown() != null)
+                .flatMap(LeakPattern::streamFacts)
+                .forEach(fact -> facts.add(new Fact(fact.subject(), DOWNSTREAM_MARKER)));
         if (filter.isFresh()) {
             facts.add(FRESH_MARKER);
+            facts.add(new Fact(FRESH_MARKER.subject(), DOWNSTREAM_MARKER));
         }
         Map<Integer, List<Integer>> nonProviders = facts.stream()
                 .sorted()

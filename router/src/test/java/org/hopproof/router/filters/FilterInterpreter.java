@@ -35,8 +35,8 @@ final class FilterInterpreter {
             Matcher name = LIST_NAME.matcher(line);
             if (name.find()) {
                 list = name.group(1).toLowerCase(Locale.ROOT);
-            } else if (line.contains("is_from_provider then") || line.contains("} else {")) {
-                list = line.contains("else") ? "upstream" : "downstream";
+            } else if (line.startsWith("function ")) {
+                list = line.contains("upstream") ? "upstream" : "downstream";
             }
             Matcher expression = expressionSyntax.matcher(line);
             if (expression.find()) {

@@ -31,7 +31,7 @@ import org.slf4j.helpers.NOPLogger;
 /** PDUs are written in hexadecimal, as the draft's diagrams give their fields. */
 class RtrListenerTest implements FilterSource {
     private static final String RESET_QUERY = "0202000000000008";
-    private static final String FRESH_MARKER = "020b010000000010ffffffff00000000";
+    private static final String FRESH_MARKER = "020b010000000014" + "ffffffff" + "00000000" + "ffffffff";
 
     private final Transport transport = new Transport("rtr-test", 1, Transport.Interceptor.NONE);
     private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
@@ -101,6 +101,20 @@ class RtrListenerTest implements FilterSource {
             pdus.add(readPdu(socket));
         } while (!pdus.get(pdus.size() - 1).matches("020[78a].*"));
         return pdus;
+    }
+
+    @Test
+    void marksOnlyTheRecordsOfALeakFromAProvider() throws IOException {
+        filter = new RouteFilter(
+                false,
+                List.of(new LeakPattern(new Fact(3, 2), new Fact(5, 2)), new LeakPattern(new Fact(7, 2), null)),
+                List.of());
+
+        assertThat(sendQuery(connect("127.0.0.1"), RESET_QUERY).subList(1, 4))
+                .containsExactly(
+                        "020b010000000014" + "00000003" + "00000002" + "ffffffff",
+                        "020b010000000014" + "00000005" + "00000002" + "ffffffff",
+                        "020b010000000010" + "00000007" + "00000002");
     }
 
     @Test
