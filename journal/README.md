@@ -67,6 +67,7 @@ the [manual](../docs/README.md) describes the present.
 - [live-questions](live-questions.md): A trace of where a live question waits, and the physical limit between continents.
 - [bytes-and-threads](bytes-and-threads.md): The cost of links, streams, the relay's lookup and the load generator; JVM options that failed.
 - [answer-index](answer-index.md): The relay's flat index, where bundles could lie, and why results stay inside TLS.
+- [relay-machines](relay-machines.md): What limits two relays on their own machines, and the fill of many.
 - [client-send-rate](client-send-rate.md): A flood of known paths, and the client's limit.
 
 ## The verifier
@@ -156,6 +157,7 @@ the [manual](../docs/README.md) describes the present.
 - [aggregate-with-foreign-aggregator](bug-aggregate-with-foreign-aggregator.md): Other routers rejected an aggregate with `HOPPROOF-AGGREGATE` whose AGGREGATOR had another ASN.
 - [aggregate-with-own-map](bug-aggregate-with-own-map.md): Leaks stay in use inside an `as-set` aggregate that lacks `HOPPROOF-AGGREGATE`, even if no rejection could withdraw it (open).
 - [alerts-miss-conditions](bug-alerts-miss-conditions.md): Two alerts could not fire on their conditions.
+- [announcement-lost-at-slow-relay](bug-announcement-lost-at-slow-relay.md): A slow relay waited idle for its last bundles, for up to a minute.
 - [answer-token-outlives-key](bug-answer-token-outlives-key.md): An old link token kept proving a peering after its overlap, through an answer token.
 - [as-set-aggregate](bug-as-set-aggregate.md): In FRR, rejecting a more specific prefix withdrew the router's whole `as-set` aggregate (partly open).
 - [as0-in-table-row](bug-as0-in-table-row.md): A table row whose path has AS 0 second was shortened, and became `valid`.
@@ -228,6 +230,7 @@ the [manual](../docs/README.md) describes the present.
 - [dns-time-as-relay-distance](bug-dns-time-as-relay-distance.md): With slow DNS, a host chose its relays at random, failed ones included.
 - [dns-timeout-delays-relay-choice](bug-dns-timeout-delays-relay-choice.md): One relay's name that timed out delayed every choice of relays by 8 s.
 - [dns-timeouts-block-connections](bug-dns-timeouts-block-connections.md): DNS timeouts of a few relays kept a process from opening any connection.
+- [download-never-ends](bug-download-never-ends.md): A relay never got a bundle whose download had once timed out.
 - [dual-stack-name](bug-dual-stack-name.md): An IPv6-only machine could not connect to a name that also has an IPv4 address.
 - [earlier-lost-epoch-replaces-later](bug-earlier-lost-epoch-replaces-later.md): After a failover and a forced recovery, an earlier lost epoch replaced the later one, and kept its customers.
 - [earlier-mode-wins](bug-earlier-mode-wins.md): An earlier `enforce` on another host overrode a later acknowledged `report-only`.

@@ -44,6 +44,7 @@ every new bundle would be copied in a pause of the relay, and a host that runs a
 |---|---|---|
 | Open answers in the receive buffer | Both copies after TLS: under 0.7% | The vector kernels read arrays, in batches that span frames |
 | Send results outside TLS | 3.9% at the host, and 12% of the relay | A sealed answer is the same bytes for every verifier. An observer of the link who holds one link token could fetch that answer itself, and see which hosts check that link and when. Today only the relay learns that. Receipts and grants also need TLS's integrity, and the lookups its secrecy |
+| Queue references to the batches in place of `FrameQueue`'s copies | 2.3% to add and 2.6% to take, under overload | Only the first would go, since the second is the cache miss of an old frame. A waiting frame would pin its whole batch |
 | A cheaper cipher | AES-GCM is 1.1% | It already runs on VAES |
 
 TLS, system calls and buffer pools of links and streams together are now 14% of the host's loops, or about 0.95 µs a question.

@@ -57,7 +57,7 @@ It starts at 2,048, and grows beyond that only to what one relay grants and deli
 
 | Goal | Now | What stands in the way |
 |---|---|---|
-| A twentieth of a core at 700/s | 0.20 and 0.26 cores; before, 0.26 to 0.30 under a profiler | The loops take 0.2 cores and never pause. System calls are 53% of that, and most of them is waking a halted virtual CPU: an update that needs a question wakes a loop up to five times, for its stream, two hand-offs, the answer and the lookups' timer. The process's periodic tasks take 0.025 cores. That leaves 35 µs an update, which needs batches of about 15 ms, against a median of 0.4 ms now and a goal of 10 ms for the tail |
+| A twentieth of a core at 700/s | 0.20 and 0.26 cores; before, 0.26 to 0.30 under a profiler | The loops take 0.2 cores and never pause. System calls are 53% of that, and most of them is waking a halted virtual CPU: an update that needs a question wakes a loop up to five times, for its stream, two hand-offs, the answer and the lookups' timer. The process's periodic tasks take 0.025 cores. A C program that only reads and writes an update's four messages, without TLS, needs 43 µs on this machine. The goal leaves 35 µs an update, which needs batches of about 15 ms, against a median of 0.4 ms now and a goal of 10 ms for the tail |
 | Less than 25 µs a question at low rates | 21 to 28 µs at 300,000/s on 32 cores | A loop gets about 10 updates a millisecond. Pacing changed the cost at that load by under 5% |
 | p99.9 of 10 ms at 300,000/s | 11, 14 and 20 ms in three labs, and 72 to 303 ms in three whose hosts paused for 71 to 129 ms | The p99 of the first three was 8 to 11 ms. On 10 cores at the same load for each core, the p99.9 was 5 to 6 ms in the three phases without a collection and 5 to 11 ms in those with one of 7 to 9 ms, paced or not |
 

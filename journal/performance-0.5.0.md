@@ -38,4 +38,4 @@ With 48 hosts on 2 relays of 3 cores (2974f364, one run), the shorter answers ga
 | The relays' CPU time in a phase, whatever the load | About 7.7 s, or 2.6 to 3.2 µs a lookup once saturated |
 
 A window that was too small would leave the loop without work. It is instead runnable for about 90% of the time, beside the network's tunnel, on cores of which a quarter is withheld.
-A relay of 3 cores has one loop, since the default is half of the cores rounded down. The test of this reading is the same run with `threads = 2`, which was not made.
+A relay of 3 cores has one loop, since the default is half of the cores rounded down. [relay-machines.md](relay-machines.md) has the same run with `threads = 2`, which gained nothing.

@@ -104,6 +104,14 @@ final class Downloader {
             deadlineNanos = nowNanos + Math.min(STALL_NANOS, remainingNanos);
         }
 
+        /**
+         * Returns whether the incomplete {@code download} has nothing left to request or await. A chunk is dropped if it
+         * overtakes its predecessor, as the late reply to a read that has timed out does.
+         */
+        boolean hasSkippedChunk(Download download) {
+            return !turns.contains(download) && reads.stream().noneMatch(read -> read.download.equals(download));
+        }
+
         /** An {@code offset} of -1 matches any. A host that has to build a bundle first replies out of order. */
         @Nullable
         Read removeRead(BundleHeader header, int offset) {
@@ -224,11 +232,12 @@ final class Downloader {
         source.extendDeadline(read, ticker.nanoTime());
         Download download = read.download;
         if (source.equals(download.source)) {
-            if (data == null) {
+            if (data != null) {
+                appendChunk(download, sourceId, offset, data);
+            }
+            if (data == null || (source.equals(download.source) && source.hasSkippedChunk(download))) {
                 detachSource(download);
                 listener.onFailed(download, sourceId, false);
-            } else {
-                appendChunk(download, sourceId, offset, data);
             }
         }
         sendReads(source);

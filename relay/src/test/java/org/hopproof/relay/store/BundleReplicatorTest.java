@@ -92,6 +92,23 @@ class BundleReplicatorTest {
         assertThat(waitUntilSpread(List.of(bundle))).isLessThan(500);
     }
 
+    /** The late reply to a read that timed out takes the place of its repetition's, and so overtakes earlier chunks. */
+    @Test
+    void downloadWhoseChunksArriveOutOfOrderIsRepeated() {
+        addRelays(2, 1, CAPACITY_BYTES);
+        List<ByteBuf> heldChunks = new ArrayList<>();
+        relays.nodes.get(0).filter =
+                frame -> BundleFrames.getOperation(frame) != BundleFrames.DATA || !heldChunks.add(frame);
+        Bundle bundle = publishEpoch(relays.addMember(0), 0, 1, 64);
+        relays.advanceUntil(() -> heldChunks.size() == 2);
+        relays.nodes.get(0).filter = frame -> true;
+
+        relays.nodes.get(1).queueFrame(0, heldChunks.get(1));
+        relays.nodes.get(1).queueFrame(0, heldChunks.get(0));
+
+        assertThat(waitUntilSpread(List.of(bundle))).isLessThan(2_000);
+    }
+
     @Test
     void expiringBundleIsEvictedForTheMainBundleOfAnyNetwork() {
         long capacityBytes = 2 * 32 * (16 + Member.SEALED_LENGTH);
