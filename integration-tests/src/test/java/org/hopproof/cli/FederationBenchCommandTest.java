@@ -10,7 +10,7 @@ import org.junit.jupiter.api.Test;
 
 class FederationBenchCommandTest {
     private static final int HOST_COUNT = 24;
-    private static final int NODE_COUNT = 2;
+    private static final int COMPLETE_COUNT = 2;
 
     /** The exit status depends on the machine's speed, so only the counts are checked. */
     @Test
@@ -20,7 +20,7 @@ class FederationBenchCommandTest {
                                 "bench",
                                 "federation",
                                 "--hosts=" + HOST_COUNT,
-                                "--nodes=" + NODE_COUNT,
+                                "--nodes=" + COMPLETE_COUNT,
                                 "--relays=3",
                                 "--changes=10",
                                 "--rate=100",
@@ -35,8 +35,8 @@ class FederationBenchCommandTest {
                 .toIterable()
                 .containsExactly("first_start", "restart", "idle", "changes", "tables", "failures");
         for (String start : new String[] {"first_start", "restart"}) {
-            assertThat(phases.get(start).at("/samples/ready")).hasSize(HOST_COUNT - NODE_COUNT);
-            assertThat(phases.get(start).at("/samples/node_ready")).hasSize(NODE_COUNT);
+            assertThat(phases.get(start).at("/samples/ready")).hasSize(HOST_COUNT - COMPLETE_COUNT);
+            assertThat(phases.get(start).at("/samples/node_ready")).hasSize(COMPLETE_COUNT);
         }
         for (String load : new String[] {"changes", "tables", "failures"}) {
             assertThat(phases.get(load).at("/sums/updates").asLong()).isPositive();

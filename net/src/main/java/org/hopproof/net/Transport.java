@@ -56,6 +56,10 @@ public class Transport implements AutoCloseable {
     }
 
     private static final int CONNECT_TIMEOUT_MILLIS = 10_000;
+
+    /** A TLS handshake takes three passes of its event loop, and about 2 ms of them. */
+    static final int MAX_WAITING_CONNECTIONS_PER_LOOP = 32;
+
     private static final ExecutorService BACKGROUND = Executors.newFixedThreadPool(
             2 * Runtime.getRuntime().availableProcessors(), new DefaultThreadFactory("background", true));
 
@@ -113,6 +117,17 @@ public class Transport implements AutoCloseable {
         return listen(group, address, initializer);
     }
 
+    /** The same, but accepts on {@code acceptLoop}, and closes a connection at once if many wait for their event loops. */
+    public Channel listenWithLimit(EventLoop acceptLoop, Address address, Consumer<Channel> initializer)
+            throws IOException {
+        AcceptLimit limit = new AcceptLimit(MAX_WAITING_CONNECTIONS_PER_LOOP * eventLoops.size());
+        return bindServer(
+                acceptLoop, group, address, server -> server.pipeline().addLast(limit), channel -> {
+                    limit.recordRegistration();
+                    initializer.accept(channel);
+                });
+    }
+
     /** Binds {@code address} so that accepted connections run on {@code eventLoops}, which may be a single one. */
     public static Channel listen(EventLoopGroup eventLoops, Address address, Consumer<Channel> initializer)
             throws IOException {
@@ -126,8 +141,18 @@ public class Transport implements AutoCloseable {
             Consumer<Channel> serverInitializer,
             Consumer<Channel> initializer)
             throws IOException {
+        return bindServer(eventLoops.next(), eventLoops, address, serverInitializer, initializer);
+    }
+
+    private static Channel bindServer(
+            EventLoop acceptLoop,
+            EventLoopGroup eventLoops,
+            Address address,
+            Consumer<Channel> serverInitializer,
+            Consumer<Channel> initializer)
+            throws IOException {
         ChannelFuture future = new ServerBootstrap()
-                .group(eventLoops.next(), eventLoops)
+                .group(acceptLoop, eventLoops)
                 .channel(Epoll.isAvailable() ? EpollServerSocketChannel.class : NioServerSocketChannel.class)
                 .option(ChannelOption.SO_REUSEADDR, true)
                 .handler(wrapInitializer(serverInitializer.andThen(SocketTuning::replaceBbr)))

@@ -12,11 +12,13 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.hopproof.core.BadInputException;
 import org.hopproof.log.directory.Block;
 import org.hopproof.log.directory.Command;
 import org.hopproof.log.directory.Directory;
 import org.hopproof.log.directory.Federation;
+import org.hopproof.log.directory.HostOperation;
 import org.hopproof.log.directory.NetworkKeys;
 import org.hopproof.log.directory.Outcome;
 import org.hopproof.log.directory.SigningKey;
@@ -48,7 +50,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A client of the log. Writes and reads of registers go to a replica, through a {@link ReplicaCaller}. A host whose route has a shared relay gets heads,
- * blocks and snapshots through that instead, with a {@link RelayedReader}. All state is confined to its one thread.
+ * blocks and snapshots through that instead, and publishes its route there, with a {@link RelayedReader}. All state is confined to its one thread.
  */
 public final class RemoteLogClient implements LogClient, RegisterClient {
     /** The most commands or transactions in one request. A request is never split between blocks. */
@@ -177,6 +179,18 @@ public final class RemoteLogClient implements LogClient, RegisterClient {
 
     @Override
     public CompletableFuture<List<Outcome>> append(List<Command> commands) {
+        if (commands.size() != 1
+                || !(commands.get(0).operation() instanceof HostOperation.SetRoute operation
+                        && operation.host().equals(fingerprint))) {
+            return appendDirectly(commands);
+        }
+        return runOnEventLoop(() -> relayedReader.appendRoute(
+                        operation.route(), encodeBatches(commands).get(0)))
+                .thenApply(outcomes -> Binary.decode(outcomes, input -> Binary.readList(input, Outcome::readFrom)))
+                .exceptionallyCompose(failure -> appendDirectly(commands));
+    }
+
+    private CompletableFuture<List<Outcome>> appendDirectly(List<Command> commands) {
         List<Outcome> outcomes = new ArrayList<>(commands.size());
         CompletableFuture<?> appended = CompletableFuture.completedFuture(null);
         for (byte[] batch : encodeBatches(commands)) {
@@ -237,12 +251,16 @@ public final class RemoteLogClient implements LogClient, RegisterClient {
     }
 
     private CompletableFuture<SyncResult> sendSync(Directory known, SyncRequest request) {
-        CompletableFuture<SyncResult> result = new CompletableFuture<>();
+        return runOnEventLoop(() -> chooseRoute(known, request));
+    }
+
+    private <T> CompletableFuture<T> runOnEventLoop(Supplier<CompletableFuture<T>> task) {
+        CompletableFuture<T> result = new CompletableFuture<>();
         caller.startOnEventLoop(
                 result,
-                () -> chooseRoute(known, request).whenComplete((synced, failure) -> {
+                () -> task.get().whenComplete((value, failure) -> {
                     if (failure == null) {
-                        result.complete(synced);
+                        result.complete(value);
                     } else {
                         result.completeExceptionally(failure);
                     }

@@ -253,7 +253,7 @@ final class ReplicaCaller {
             if (failure.getCode() == RpcException.Code.UNAVAILABLE
                     || failure.getCode() == RpcException.Code.NOT_FOUND) {
                 leaveReplica(failed);
-                pacer.recordFailure(System.nanoTime());
+                pacer.recordFailure(System.nanoTime(), failure.isShed());
             } else if (failure.getCode() == RpcException.Code.DENIED) {
                 signerCursor = (signerCursor + 1) % signers.size();
                 denialCount++;

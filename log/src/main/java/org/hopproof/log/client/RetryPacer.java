@@ -17,6 +17,12 @@ final class RetryPacer {
     /** A client notices the end of an outage at most this part of its length late. */
     private static final int OUTAGE_DIVISOR = 8;
 
+    /** The first pause after a replica has shed a connection. It doubles with each further one. */
+    private static final long MIN_SHED_PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+
+    /** A shed connection still costs a replica a fifth of a handshake. 100,000 hosts then make about 6,000 attempts a second. */
+    private static final long MAX_SHED_PAUSE_NANOS = TimeUnit.SECONDS.toNanos(20);
+
     private final RandomGenerator random;
 
     /** Before its first sync, a client must assume a large federation. */
@@ -25,6 +31,7 @@ final class RetryPacer {
     private boolean isFailing;
     private long firstFailureNanos;
     private long dueNanos;
+    private long shedPauseNanos;
 
     RetryPacer(RandomGenerator random) {
         this.random = random;
@@ -39,12 +46,17 @@ final class RetryPacer {
     }
 
     /** Failures that are far apart, as of a host that connects only to write, are no outage. */
-    void recordFailure(long nowNanos) {
+    void recordFailure(long nowNanos, boolean isShed) {
         if (!isFailing || nowNanos - dueNanos > 2 * MAX_PAUSE_NANOS) {
             isFailing = true;
             firstFailureNanos = nowNanos;
+            shedPauseNanos = 0;
         }
-        long pauseNanos = Math.min(maxPauseNanos, (nowNanos - firstFailureNanos) / OUTAGE_DIVISOR);
+        shedPauseNanos = isShed
+                ? Math.min(MAX_SHED_PAUSE_NANOS, Math.max(MIN_SHED_PAUSE_NANOS, 2 * shedPauseNanos))
+                : shedPauseNanos;
+        long pauseNanos =
+                Math.max(shedPauseNanos, Math.min(maxPauseNanos, (nowNanos - firstFailureNanos) / OUTAGE_DIVISOR));
         dueNanos = nowNanos + random.nextLong(pauseNanos / 2, pauseNanos + 1);
     }
 

@@ -20,6 +20,7 @@ import org.hopproof.log.proto.HeadProto;
 import org.hopproof.log.register.CiphertextHash;
 import org.hopproof.log.wire.Messages;
 import org.hopproof.log.wire.SyncRequest;
+import org.hopproof.net.Fingerprint;
 import org.hopproof.net.HostRecord;
 import org.hopproof.net.rpc.RpcException;
 import org.jspecify.annotations.Nullable;
@@ -37,7 +38,7 @@ import org.jspecify.annotations.Nullable;
 final class RelayAttempt {
     sealed interface Outcome {}
 
-    record Success(SyncResult result) implements Outcome {}
+    record Success(SyncResult result, Fingerprint replica) implements Outcome {}
 
     /** A majority of the replicas have said that the host's head is not in their chain. */
     record Fork(ChainHead ancestor) implements Outcome {}
@@ -60,6 +61,9 @@ final class RelayAttempt {
 
     private static final int SPARE_PAGE_COUNT = 2;
 
+    /** A key costs a replica a hundred reads, so a starting host fetches one, and the others during its next minutes. */
+    private static final int READS_PER_NEW_KEY = 8;
+
     private final HeadCipher cipher = new HeadCipher();
     private final RelayedReader reader;
     private final HostRecord relay;
@@ -71,6 +75,7 @@ final class RelayAttempt {
     private final long startMillis;
     private final List<Block.Delta> deltas = new ArrayList<>();
     private @Nullable Directory snapshot;
+    private @Nullable Fingerprint askedReplica;
     private int forkCount;
     private int remainingPageCount;
 
@@ -96,7 +101,14 @@ final class RelayAttempt {
             listener.accept(new Failure(lastFailure, true));
             return;
         }
-        HostRecord replica = untriedReplicas.remove(reader.random.nextInt(untriedReplicas.size()));
+        List<HostRecord> keyed = untriedReplicas.stream()
+                .filter(untried -> reader.keysByReplica.containsKey(untried.fingerprint()))
+                .toList();
+        List<HostRecord> choices =
+                keyed.isEmpty() || reader.random.nextInt(READS_PER_NEW_KEY) == 0 ? untriedReplicas : keyed;
+        HostRecord replica = choices.get(reader.random.nextInt(choices.size()));
+        untriedReplicas.remove(replica);
+        askedReplica = replica.fingerprint();
         if (reader.keysByReplica.containsKey(replica.fingerprint())) {
             readHead(replica);
             return;
@@ -246,7 +258,8 @@ final class RelayAttempt {
                 return;
             }
             reader.ports.recordDirectory(directory, reply.getAreVotersPublished());
-            listener.accept(new Success(new SyncResult(directory, reply.getIsConfirmed(), Map.of())));
+            listener.accept(new Success(
+                    new SyncResult(directory, reply.getIsConfirmed(), Map.of()), Objects.requireNonNull(askedReplica)));
         };
     }
 

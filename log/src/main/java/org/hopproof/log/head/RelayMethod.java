@@ -12,7 +12,10 @@ public enum RelayMethod {
     READ_SNAPSHOT,
 
     /** A {@code SessionGrant}, which admits a member's host that the relay's directory does not yet bind. The response is empty. */
-    HELLO;
+    HELLO,
+
+    /** A {@code RelayedRead} with a {@link SealedAppend}; the response is the sealed list of outcomes. */
+    APPEND;
 
     /** The TLS server name by which a relay tells these connections from links. */
     public static final String SERVER_NAME = "log.hopproof.invalid";

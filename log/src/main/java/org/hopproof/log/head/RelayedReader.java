@@ -17,6 +17,9 @@ import javax.crypto.SecretKey;
 import org.hopproof.log.client.ForkException;
 import org.hopproof.log.client.LogMirror;
 import org.hopproof.log.directory.Directory;
+import org.hopproof.log.directory.HostRoute;
+import org.hopproof.log.proto.HeadProto;
+import org.hopproof.log.wire.Messages;
 import org.hopproof.log.wire.SyncRequest;
 import org.hopproof.net.Clock;
 import org.hopproof.net.Fingerprint;
@@ -108,6 +111,11 @@ public final class RelayedReader {
     /** The relay of the last successful read. It is tried first, so a relay that fails slowly delays only one sync. */
     private @Nullable HostRecord lastRelay;
 
+    private record LastRead(HostRecord relay, int relayIndex, Fingerprint replica, int hostCount) {}
+
+    /** Null unless the last attempt at a relay has succeeded. */
+    private @Nullable LastRead lastRead;
+
     /** The result of the first snapshot, until the caller has a directory. A later step of its first sync may fail. */
     private @Nullable Directory firstDirectory;
 
@@ -158,6 +166,34 @@ public final class RelayedReader {
                     ? new Sync(known, request, redirect.relays, true).start()
                     : CompletableFuture.failedFuture(failure);
         });
+    }
+
+    /**
+     * Sends the append of a {@code route} of this host through the relay of the last read, if the route keeps that relay. The result
+     * is the encoded outcomes. After a failure the caller appends directly.
+     */
+    public CompletableFuture<byte[]> appendRoute(HostRoute route, byte[] commands) {
+        LastRead read = lastRead;
+        if (read == null || !route.hasRelay(read.relayIndex)) {
+            return CompletableFuture.failedFuture(
+                    RpcException.createUnavailable("no relay of the route has carried a read"));
+        }
+        SealedAppend append =
+                SealedAppend.seal(self, Objects.requireNonNull(keysByReplica.get(read.replica)), commands);
+        byte[] request = HeadProto.RelayedRead.newBuilder()
+                .setReplica(Messages.wrapBytes(read.replica.toBytes()))
+                .setSealedRequest(Messages.wrapBytes(append.getSealedRequest()))
+                .build()
+                .toByteArray();
+        CompletableFuture<byte[]> outcomes =
+                ports.callRelay(read.relay, RelayMethod.APPEND, request).thenApply(append::openReply);
+        // In a general restart the appends wait for the log's limit on all commands, and the hosts must not give up
+        // together.
+        Runnable cancelTimeout = ports.scheduleTask(
+                RelayAttempt.CALL_TIMEOUT_MILLIS
+                        + random.nextLong(1 + DIRECT_WINDOW_MILLIS_PER_HOST * read.hostCount / 2),
+                () -> outcomes.completeExceptionally(RpcException.createUnavailable("no response to an append")));
+        return outcomes.whenComplete((unused, failure) -> cancelTimeout.run());
     }
 
     ReadKeys createOwnKeys() {
@@ -250,6 +286,13 @@ public final class RelayedReader {
         }
 
         private void handleOutcome(HostRecord relay, RelayAttempt.Outcome outcome) {
+            lastRead = outcome instanceof RelayAttempt.Success read
+                    ? new LastRead(
+                            relay,
+                            read.result().directory().findRelayIndex(relay.fingerprint()),
+                            read.replica(),
+                            hostCount)
+                    : null;
             if (outcome instanceof RelayAttempt.Success success) {
                 recordSuccess(relay, success.result().directory());
                 if (request.queries().isEmpty()) {

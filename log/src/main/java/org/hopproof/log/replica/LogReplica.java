@@ -89,6 +89,7 @@ public final class LogReplica implements AutoCloseable {
     private final CompletableFuture<Void> recovered = new CompletableFuture<>();
     private final Fingerprint self;
     private final DataDirectory data;
+    private final Transport acceptTransport;
     private final Transport clientTransport;
     private final Transport replicaTransport;
     private final Transport relayTransport;
@@ -111,6 +112,7 @@ public final class LogReplica implements AutoCloseable {
         history = data.history();
         ciphertexts = data.ciphertexts();
         int clientThreadCount = Math.min(4, Runtime.getRuntime().availableProcessors());
+        acceptTransport = new Transport("log-accept", 1, environment.interceptor());
         clientTransport = new Transport("log-clients", clientThreadCount, environment.interceptor());
         replicaTransport = new Transport("log-replicas", 1, environment.interceptor());
         relayTransport = new Transport("log-relays", 1, environment.interceptor());
@@ -190,12 +192,10 @@ public final class LogReplica implements AutoCloseable {
         LogReplica replica = new LogReplica(
                 config, environment, internals, identity, DiskMarker.create(markerLocation, identity.getFingerprint()));
         try {
-            RpcServer.listen(
-                    replica.clientTransport,
+            replica.clientTransport.listenWithLimit(
+                    replica.acceptTransport.getNextEventLoop(),
                     config.listen(),
-                    identity,
-                    Method.class,
-                    key -> new ReplicaSession(replica, key));
+                    RpcServer.createAcceptor(identity, Method.class, key -> new ReplicaSession(replica, key)));
             if (config.metricsListen() != null) {
                 replica.metricsServer = MetricsServer.start(
                         config.metricsListen(), metrics -> ReplicaMetrics.collectMetrics(replica, metrics));
@@ -385,6 +385,7 @@ public final class LogReplica implements AutoCloseable {
         if (metricsServer != null) {
             metricsServer.close();
         }
+        acceptTransport.close();
         clientTransport.close();
         relayTransport.close();
         replicaTransport.close();

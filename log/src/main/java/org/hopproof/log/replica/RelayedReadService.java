@@ -13,20 +13,23 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.Supplier;
 import org.hopproof.log.directory.Directory;
+import org.hopproof.log.directory.Outcome;
 import org.hopproof.log.directory.RelayRecord;
 import org.hopproof.log.head.FeedView;
 import org.hopproof.log.head.HeadResponder;
 import org.hopproof.log.head.HostRelays;
 import org.hopproof.log.head.ReadKeys;
+import org.hopproof.log.head.SealedAppend;
 import org.hopproof.log.proto.HeadProto;
 import org.hopproof.log.storage.HistoryFile;
 import org.hopproof.log.wire.Messages;
+import org.hopproof.net.Binary;
 import org.hopproof.net.Fingerprint;
 import org.hopproof.net.HostRecord;
 import org.hopproof.net.Identity;
 import org.hopproof.net.rpc.RpcException;
 
-/** Serves the head reads that shared relays carry for their hosts. Thread-safe. */
+/** Serves the head reads and sealed appends that shared relays carry for their hosts. Thread-safe. */
 final class RelayedReadService implements AutoCloseable {
     private final ReadKeys keys;
     private final ClientService clients;
@@ -84,6 +87,22 @@ final class RelayedReadService implements AutoCloseable {
             requireSharedRelay(relay);
             return CompletableFuture.supplyAsync(() -> Unpooled.wrappedBuffer(keys.sealKey(hostPublicKey)), keySealer);
         });
+    }
+
+    /** The relay's account pays, since the relay can repeat the request. A host's denial must not close the relay's connection. */
+    CompletableFuture<ByteBuf> appendSealed(ClientService.Client relay, byte[] payload, WriteService writes)
+            throws RpcException {
+        requireSharedRelay(relay);
+        SealedAppend append = SealedAppend.open(keys, payload);
+        ClientService.Client host =
+                new ClientService.Client(append.getHost(), relay.grant(), relay.account(), relay.isCounted());
+        return writes.appendCommands(host, append.getCommands())
+                .thenApplyAsync(
+                        outcomes -> Unpooled.wrappedBuffer(append.sealReply(
+                                Binary.encode(output -> Binary.writeList(output, outcomes, Outcome::writeTo)))),
+                        reader)
+                .exceptionallyCompose(failure -> CompletableFuture.failedFuture(RpcException.createUnavailable(
+                        String.valueOf(RpcException.from(failure).getMessage()))));
     }
 
     CompletableFuture<ByteBuf> listRelays(ClientService.Client host) {

@@ -96,6 +96,7 @@ final class ReplicaSession implements RpcServer.Session<Method> {
             }
             case READ_HEADS -> replica.relayedReads.answerBatch(opened, payload);
             case FETCH_KEY -> replica.relayedReads.sealKey(opened, payload);
+            case APPEND_SEALED -> replica.relayedReads.appendSealed(opened, payload, replica.writes);
             case LIST_RELAYS -> replica.relayedReads.listRelays(opened);
             case READ_DIGEST -> clients.serveDigest(opened, payload);
             case STATUS ->

@@ -36,5 +36,8 @@ public enum Method {
     /** For shared relays. A host's public key; the response is a {@code SealedKey}. */
     FETCH_KEY,
     /** For clients. The response is a {@code HostRelays}. */
-    LIST_RELAYS
+    LIST_RELAYS,
+
+    /** For shared relays. A {@code HeadBatch.Read} with a host's sealed append; the response is the sealed list of outcomes. */
+    APPEND_SEALED
 }

@@ -15,7 +15,7 @@ class RetryPacerTest {
         long endNanos = nowNanos + duration.toNanos();
         while (nowNanos < endNanos) {
             nowNanos += pacer.getWaitNanos(nowNanos) + Duration.ofMillis(10).toNanos();
-            pacer.recordFailure(nowNanos);
+            pacer.recordFailure(nowNanos, false);
         }
         return Duration.ofNanos(pacer.getWaitNanos(nowNanos));
     }
@@ -32,6 +32,19 @@ class RetryPacerTest {
     }
 
     @Test
+    void pauseDoublesWithEachShedConnectionInAnyFederation() {
+        pacer.setHostCount(20);
+        for (long maxMillis : new long[] {250, 500, 1000, 2000, 4000, 8000, 16_000, 20_000, 20_000}) {
+            nowNanos += pacer.getWaitNanos(nowNanos);
+            pacer.recordFailure(nowNanos, true);
+            assertThat(pacer.getWaitNanos(nowNanos) / 1_000_000).isBetween(maxMillis / 2, maxMillis);
+        }
+
+        pacer.recordSuccess();
+        assertThat(failFor(Duration.ofSeconds(1))).isLessThanOrEqualTo(Duration.ofMillis(1));
+    }
+
+    @Test
     void smallFederationHardlyPauses() {
         pacer.setHostCount(20);
         assertThat(failFor(Duration.ofMinutes(2))).isLessThanOrEqualTo(Duration.ofMillis(1));
@@ -39,9 +52,9 @@ class RetryPacerTest {
 
     @Test
     void failureLongAfterAnotherStartsANewOutage() {
-        pacer.recordFailure(0);
+        pacer.recordFailure(0, false);
         nowNanos = Duration.ofHours(1).toNanos();
-        pacer.recordFailure(nowNanos);
+        pacer.recordFailure(nowNanos, false);
         assertThat(pacer.getWaitNanos(nowNanos)).isZero();
     }
 }

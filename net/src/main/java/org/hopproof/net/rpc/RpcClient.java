@@ -185,7 +185,10 @@ public final class RpcClient implements AutoCloseable {
     private RpcException nameReplica(RpcException failure) {
         return serverName != null
                 ? failure
-                : new RpcException(failure.getCode(), "replica " + replica.address() + ": " + failure.getMessage());
+                : new RpcException(
+                        failure.getCode(),
+                        "replica " + replica.address() + ": " + failure.getMessage(),
+                        failure.isShed());
     }
 
     @Override
@@ -279,17 +282,22 @@ public final class RpcClient implements AutoCloseable {
         @Override
         public void channelInactive(ChannelHandlerContext context) throws Exception {
             super.channelInactive(context);
-            failConnection(
-                    channel,
-                    RpcException.createUnavailable("the connection was closed"
-                            + (hasResponse || serverName != null
-                                    ? ""
-                                    : " before any response; if it runs a release before 0.5.0, upgrade it")));
+            endConnection(
+                    RpcException.createUnavailable(
+                            "the connection was closed"
+                                    + (hasResponse || serverName != null
+                                            ? ""
+                                            : " before any response; it is busy, or runs a release before 0.5.0 and needs an upgrade")));
         }
 
         @Override
         public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-            failConnection(channel, RpcException.from(cause));
+            endConnection(RpcException.from(cause));
+        }
+
+        private void endConnection(RpcException failure) {
+            failConnection(
+                    channel, new RpcException(failure.getCode(), String.valueOf(failure.getMessage()), !hasResponse));
         }
     }
 }

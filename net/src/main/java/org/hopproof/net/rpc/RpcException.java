@@ -27,9 +27,21 @@ public final class RpcException extends IOException {
 
     private final Code code;
 
+    private final boolean isShed;
+
     public RpcException(Code code, String message) {
+        this(code, message, false);
+    }
+
+    RpcException(Code code, String message, boolean isShed) {
         super(message);
         this.code = code;
+        this.isShed = isShed;
+    }
+
+    /** Returns whether the server accepted the connection and ended it before any response, as a busy replica does. */
+    public boolean isShed() {
+        return isShed;
     }
 
     public static RpcException createUnavailable(String message) {

@@ -168,7 +168,7 @@ public final class RpcServer<M extends Enum<M>> extends FrameHandler {
             channel.deregister()
                     .addListener(deregistered -> targetLoop.register(channel).addListener(registered -> {
                         isPaused = !registered.isSuccess();
-                        if (registered.isSuccess()) {
+                        if (registered.isSuccess() && channel.isActive()) {
                             channel.pipeline()
                                     .context(ChunkedWriteHandler.class)
                                     .fireChannelRead(Unpooled.EMPTY_BUFFER);

@@ -48,14 +48,15 @@ public final class LogProxy {
 
     private static final int TOKEN_BURST_COUNT = 2000;
     private static final int BYTES_PER_TOKEN = 16 << 10;
-    private static final int TOKENS_PER_KEY = 50;
-    private static final int MAX_REQUEST_LENGTH = 256;
+    private static final int TOKENS_PER_SIGNATURE = 50;
+    private static final int MAX_REQUEST_LENGTH = 512;
 
     private final Ports ports;
     private final Clock clock;
     private final RateLimiter hostLimits;
     private final BlockCache blocks = new BlockCache();
     private final SnapshotServer snapshots;
+    private final Map<HostRecord, AppendQueue> appendsByReplica = new HashMap<>();
     private final Map<HostRecord, ReplicaQueue> queuesByReplica = new HashMap<>();
 
     public LogProxy(Ports ports, Clock clock) {
@@ -104,7 +105,9 @@ public final class LogProxy {
             if (hostLimits.isExhausted(account)) {
                 throw new RpcException(RpcException.Code.OVERLOADED, "this host exceeds the relay's limit on reads");
             }
-            hostLimits.takeTokens(account, method == RelayMethod.FETCH_KEY ? TOKENS_PER_KEY : 1);
+            hostLimits.takeTokens(
+                    account,
+                    method == RelayMethod.FETCH_KEY || method == RelayMethod.APPEND ? TOKENS_PER_SIGNATURE : 1);
         }
         return switch (method) {
             case HELLO -> CompletableFuture.completedFuture(new byte[0]);
@@ -114,6 +117,12 @@ public final class LogProxy {
                         .fetchKey(request.getHostPublicKey().toByteArray());
             }
             case READ_HEAD -> readHead(host, account, Messages.parseMessage(HeadProto.RelayedRead.parser(), payload));
+            case APPEND -> {
+                var request = Messages.parseMessage(HeadProto.RelayedRead.parser(), payload);
+                yield appendsByReplica
+                        .computeIfAbsent(findReplica(request.getReplica()), replica -> new AppendQueue(ports, replica))
+                        .addAppend(nameHost(host, request).toByteArray());
+            }
             case READ_BLOCKS -> readBlocks(account, Messages.parseMessage(HeadProto.BlockRequest.parser(), payload));
             case READ_SNAPSHOT ->
                 snapshots.readChunk(account, Messages.parseMessage(HeadProto.SnapshotRequest.parser(), payload));
@@ -121,11 +130,22 @@ public final class LogProxy {
     }
 
     private ReplicaQueue getQueue(ByteString name) throws RpcException {
+        return queuesByReplica.computeIfAbsent(
+                findReplica(name), replica -> new ReplicaQueue(ports, replica, blocks, clock));
+    }
+
+    private static HeadProto.HeadBatch.Read nameHost(Fingerprint host, HeadProto.RelayedRead request) {
+        return HeadProto.HeadBatch.Read.newBuilder()
+                .setHost(Messages.wrapBytes(host.toBytes()))
+                .setSealedRequest(request.getSealedRequest())
+                .build();
+    }
+
+    private HostRecord findReplica(ByteString name) throws RpcException {
         Fingerprint fingerprint = Fingerprint.fromBytes(name.toByteArray());
         for (HostRecord replica : ports.getReplicas()) {
             if (replica.fingerprint().equals(fingerprint)) {
-                return queuesByReplica.computeIfAbsent(
-                        replica, unused -> new ReplicaQueue(ports, replica, blocks, clock));
+                return replica;
             }
         }
         throw new RpcException(RpcException.Code.NOT_FOUND, "it does not know the replica " + fingerprint);
@@ -133,11 +153,7 @@ public final class LogProxy {
 
     private CompletableFuture<byte[]> readHead(Fingerprint host, int account, HeadProto.RelayedRead request)
             throws RpcException {
-        HeadProto.HeadBatch.Read read = HeadProto.HeadBatch.Read.newBuilder()
-                .setHost(Messages.wrapBytes(host.toBytes()))
-                .setSealedRequest(request.getSealedRequest())
-                .build();
-        return getQueue(request.getReplica()).readHead(read).thenApply(reply -> {
+        return getQueue(request.getReplica()).readHead(nameHost(host, request)).thenApply(reply -> {
             HeadProto.RelayedReply.Builder relayed =
                     HeadProto.RelayedReply.newBuilder().setSealedReply(reply.sealedReply());
             HeadProto.BlockPage page = blocks.findPage(request.getBlockHeight(), reply.height());

@@ -210,7 +210,7 @@ final class ReplicaQueue {
         return String.valueOf(RpcException.from(failure).getMessage());
     }
 
-    private static RpcException createRefusal(Throwable failure) {
+    static RpcException createRefusal(Throwable failure) {
         return new RpcException(RpcException.Code.NOT_FOUND, describeFailure(failure));
     }
 }

@@ -21,6 +21,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
+import org.hopproof.core.crypto.Secrets;
 import org.hopproof.log.client.ForkException;
 import org.hopproof.log.client.RemoteLogClient;
 import org.hopproof.log.directory.Command;
@@ -336,6 +337,25 @@ class RelayedLogTest {
                         .handle((response, failure) -> String.valueOf(failure))
                         .join(),
                 message -> message.contains("does not bind the host"));
+    }
+
+    @Test
+    void hostWithoutAPathToTheLogPublishesItsRouteThroughItsRelay() {
+        RemoteLogClient host = connectHost();
+        Directory known = host.poll(Directory.createEmpty(federation)).join();
+        cutPathToLog();
+        HostRoute route = new HostRoute(Secrets.generateBytes(32), new int[] {0});
+        Command command = Commands.setHostRoute(known, ASN, keys, hostIdentity.getFingerprint(), route);
+
+        Polling.waitUntil(
+                "the append succeeds",
+                Duration.ofSeconds(90),
+                () -> host.poll(known)
+                        .thenCompose(directory -> host.appendAll(List.of(command)))
+                        .handle((unused, failure) -> failure == null)
+                        .join(),
+                Boolean::booleanValue);
+        assertThat(readDirectory().findHostRoute(0)).isEqualTo(route);
     }
 
     @Test
