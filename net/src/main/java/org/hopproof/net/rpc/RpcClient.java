@@ -287,7 +287,7 @@ public final class RpcClient implements AutoCloseable {
                             "the connection was closed"
                                     + (hasResponse || serverName != null
                                             ? ""
-                                            : " before any response; it is busy, or runs a release before 0.5.0 and needs an upgrade")));
+                                            : " before any response; it may be busy; if it runs a release before 0.5.0, upgrade it")));
         }
 
         @Override
