@@ -278,7 +278,7 @@ public final class LogMirror implements AutoCloseable {
             forked.complete(null);
         }
         String message = String.valueOf(failure.getMessage());
-        if (!message.equals(lastFailure)) {
+        if (!message.equals(lastFailure) && !isClosed) {
             LOGGER.warn("log sync failed: {}", message);
             lastFailure = message;
         }

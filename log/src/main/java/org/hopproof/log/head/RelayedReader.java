@@ -45,6 +45,8 @@ import org.slf4j.LoggerFactory;
  * part of a window that grows with the federation. A host without a directory always waits, since it would fetch a whole snapshot
  * from a replica, and in a general start all relays are slow. Each failed direct read doubles the wait for the next, up to that window.
  *
+ * A busy replica may refuse a direct read with many blocks, which then counts as failed.
+ *
  * A sync that somebody waits for also reads directly once it has taken HEDGE_MILLIS, and the first result counts.
  *
  * A sync may instead begin directly: to fetch registers, after a write, or for lack of a route. A busy replica then names relays, and
@@ -369,7 +371,7 @@ public final class RelayedReader {
                                 : Math.min(windowMillis, ELECTION_MILLIS) + delayMillis);
             }
             if (directBackoff.isDue(nowMillis) && (!isOutage || nowMillis >= outageDueMillis)) {
-                ports.syncDirectly(known, request, false).whenComplete(this::handleDirectResult);
+                ports.syncDirectly(known, request.withRedirect(), false).whenComplete(this::handleDirectResult);
             } else {
                 runNextStep();
             }

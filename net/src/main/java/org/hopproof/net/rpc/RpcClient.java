@@ -282,12 +282,10 @@ public final class RpcClient implements AutoCloseable {
         @Override
         public void channelInactive(ChannelHandlerContext context) throws Exception {
             super.channelInactive(context);
-            endConnection(
-                    RpcException.createUnavailable(
-                            "the connection was closed"
-                                    + (hasResponse || serverName != null
-                                            ? ""
-                                            : " before any response; it may be busy; if it runs a release before 0.5.0, upgrade it")));
+            endConnection(RpcException.createUnavailable("the connection was closed"
+                    + (hasResponse || serverName != null
+                            ? ""
+                            : " before any response; it may be busy; if it runs a release before 0.5.0, upgrade it")));
         }
 
         @Override

@@ -246,6 +246,18 @@ class HeadReadSimulationTest {
     }
 
     @Test
+    void busyReplicasSendNoSnapshotWhileTheRelaysAreDown() {
+        HeadReadSimulation simulation = startUnboundHosts(9);
+        simulation.relays.forEach(relay -> relay.isStopped = true);
+        simulation.time.runFor(MINUTE_MILLIS);
+        assertThat(simulation.hosts).allMatch(host -> host.directSnapshotCount == 0);
+
+        simulation.areReplicasBusy = false;
+        simulation.time.runFor(MINUTE_MILLIS);
+        assertThat(simulation.hosts).allMatch(host -> host.getAgeMillis() < LogView.USABLE_MILLIS);
+    }
+
+    @Test
     void requestedSyncDoesNotWaitForTheTimeoutsOfPausedRelays() {
         HeadReadSimulation simulation = startSimulation(8);
         simulation.time.runFor(MINUTE_MILLIS);
