@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.channel.Channel;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.util.ArrayList;
@@ -19,7 +20,7 @@ class AcceptLimitTest {
     private final List<Socket> sockets = new ArrayList<>();
 
     private Socket connect(Channel server) throws IOException {
-        Socket socket = new Socket("127.0.0.1", ((InetSocketAddress) server.localAddress()).getPort());
+        Socket socket = new Socket(InetAddress.getLoopbackAddress(), ((InetSocketAddress) server.localAddress()).getPort());
         socket.setSoTimeout(60_000);
         sockets.add(socket);
         return socket;

@@ -7,13 +7,15 @@ import org.hopproof.log.directory.Directory;
 
 /**
  * The part of the directory that trees and peer claims depend on: the ASN order, the shapes and the agreement keys. It is replaced
- * only when that part changes, so the provers of a host share one snapshot. Immutable.
+ * only when that part changes, so the provers of a host share one snapshot. Thread-safe.
  */
 final class KeyDirectory {
     /** A host of more networks stores a sixteenth as much of each tree, and recomputes 16 times as much for a proof. */
     private static final int MAX_SMALL_SUBTREE_NETWORK_COUNT = 512;
 
-    private final Directory directory;
+    /** Any directory with this part; the newest, so that no earlier one stays in memory. A thread may read either. */
+    private Directory directory;
+
     private final int hostedNetworkCount;
     private final BitSet members = new BitSet();
 
@@ -31,6 +33,7 @@ final class KeyDirectory {
         for (int index = 0; isSame && index < newer.getSize(); index++) {
             isSame = Arrays.equals(newer.getAgreementKey(index), directory.getAgreementKey(index));
         }
+        directory = isSame ? newer : directory;
         return isSame ? this : new KeyDirectory(newer, hostedNetworkCount);
     }
 

@@ -48,6 +48,11 @@ public class DirectoryBuilder {
         return editor.build();
     }
 
+    /** Returns a block with the bytes of {@code delta}, which follows {@code height} and is kept until its head is reached. */
+    public Block.Delta shareBlock(long height, Block.Delta delta) {
+        return delta;
+    }
+
     public SnapshotDecoder createDecoder(Directory known) {
         CompositeByteBuf chunks = Unpooled.compositeBuffer(Integer.MAX_VALUE);
         return new SnapshotDecoder() {

@@ -212,7 +212,7 @@ final class RelayAttempt {
         for (; height < endHeight && input.isReadable(); height++) {
             Block.Delta delta = Block.Delta.readFrom(input);
             if (height == getReachedHeight()) {
-                deltas.add(delta);
+                deltas.add(reader.builder.shareBlock(height, delta));
             }
         }
         if (getReachedHeight() == endHeight) {

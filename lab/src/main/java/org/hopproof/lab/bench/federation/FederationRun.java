@@ -160,7 +160,7 @@ public final class FederationRun {
         options.jvmOptions = new ArrayList<>(parameters.jvmOptions);
         options.jvmOptions.addAll(JvmOptions.listLightHostOptions(WorkerProcesses.CORES_PER_WORKER));
         // A host holds the upper levels of its tree, and the columns of a few directories.
-        int heapMib = 1024 + hostCount / workerCount * (1 + plan.size.hostCount() / 12_000);
+        int heapMib = 1024 + hostCount / workerCount * (1 + plan.size.hostCount() / 9_000);
         Map<Long, Path> outputFiles = new HashMap<>();
         for (int index = 0; index < workerCount; index++) {
             Path directory = Files.createDirectory(lab.getDirectory().resolve("light-" + index));

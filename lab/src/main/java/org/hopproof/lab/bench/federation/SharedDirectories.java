@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import java.lang.ref.WeakReference;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -11,6 +12,7 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.WeakHashMap;
+import java.util.concurrent.ConcurrentHashMap;
 import org.hopproof.core.BadInputException;
 import org.hopproof.log.directory.Block;
 import org.hopproof.log.directory.ChainHead;
@@ -30,6 +32,7 @@ final class SharedDirectories extends DirectoryBuilder {
 
     private final NavigableMap<Long, WeakReference<Directory>> directoriesByHeight = new TreeMap<>();
     private final Map<Directory, byte[]> digestsByDirectory = new WeakHashMap<>();
+    private final Map<Long, Block.Delta> blocksByHeight = new ConcurrentHashMap<>();
     private final StateHasher hasher = new StateHasher();
     private final Map<ByteBuf, WeakReference<SharedSnapshot>> snapshotsByPrefix = new HashMap<>();
 
@@ -59,6 +62,15 @@ final class SharedDirectories extends DirectoryBuilder {
         }
         directoriesByHeight.put(head.height(), new WeakReference<>(directory));
         return directory;
+    }
+
+    @Override
+    public Block.Delta shareBlock(long height, Block.Delta delta) {
+        Block.Delta shared = blocksByHeight.computeIfAbsent(height, unused -> delta);
+        return Arrays.equals(shared.operations(), delta.operations())
+                        && Arrays.equals(shared.signatureHash(), delta.signatureHash())
+                ? shared
+                : delta;
     }
 
     @Override
