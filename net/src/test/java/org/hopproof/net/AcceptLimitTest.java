@@ -20,7 +20,8 @@ class AcceptLimitTest {
     private final List<Socket> sockets = new ArrayList<>();
 
     private Socket connect(Channel server) throws IOException {
-        Socket socket = new Socket(InetAddress.getLoopbackAddress(), ((InetSocketAddress) server.localAddress()).getPort());
+        Socket socket =
+                new Socket(InetAddress.getLoopbackAddress(), ((InetSocketAddress) server.localAddress()).getPort());
         socket.setSoTimeout(60_000);
         sockets.add(socket);
         return socket;
