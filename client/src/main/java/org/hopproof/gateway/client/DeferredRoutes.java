@@ -7,7 +7,7 @@ import java.util.ArrayDeque;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
- * The announcements of one session that exceeded its {@link SendRate}, outside the heap and by ascending route id. Not
+ * The announcements of one session that exceeded its {@link SendWindow}, outside the heap and by ascending route id. Not
  * thread-safe.
  */
 final class DeferredRoutes {

@@ -43,7 +43,7 @@ import org.jspecify.annotations.Nullable;
  * connection has ended, as {@code timeout} when the node does not reply, and as {@code overloaded} when the node does
  * not read. It never reconnects.
  *
- * <p>While the node refuses a flood of a session's routes, the client refuses those beyond its {@link SendRate} itself. It sends
+ * <p>While the node refuses a flood of a session's routes, the client refuses those beyond its {@link SendWindow} itself. It sends
  * them later, and their verdicts arrive as changes, like those of the routes that the node has refused.
  *
  * <p>The constructor and every method must be called on one event loop. {@link VerifyClient} is the thread-safe facade.
@@ -90,7 +90,6 @@ public final class StreamClient {
     private int tick;
 
     private int lastReadTick;
-    private long tickNanos;
 
     /** Starts connecting. {@code timeout} bounds the wait for each result, the connection's set-up included. */
     public StreamClient(
@@ -120,7 +119,6 @@ public final class StreamClient {
             created.pipeline().addLast(tls.newHandler(created.alloc()), new ReplyDecoder());
         });
         channel = connected.channel();
-        tickNanos = readNanos();
         ticker = eventLoop.scheduleWithFixedDelay(
                 TaskGuard.guardTask(this::advanceTick), TICK_MILLIS, TICK_MILLIS, TimeUnit.MILLISECONDS);
         Frames.writeGreeting(
@@ -134,7 +132,7 @@ public final class StreamClient {
 
     /** Opens a session as network {@code asn}. */
     public StreamSession openSession(int asn, String credential, StreamListener listener) {
-        StreamSession session = new StreamSession(this, nextSessionId++, listener, new SendRate(tickNanos));
+        StreamSession session = new StreamSession(this, nextSessionId++, listener);
         if (disconnected != null) {
             session.opened.completeExceptionally(new IOException(disconnected.detail));
             return session;
@@ -173,7 +171,7 @@ public final class StreamClient {
             refuseRequest(session, type, tag, routeId, refusal);
             return;
         }
-        if (session.rate.isLimited()) {
+        if (session.window.isLimited()) {
             byte[] bytes = UpdateCodec.encodeUpdate(update, withEvidence);
             sendEncoded(session, type, tag, routeId, bytes, 0, bytes.length);
             return;
@@ -190,7 +188,7 @@ public final class StreamClient {
             return;
         }
         if (type == Frames.ANNOUNCE
-                && isBeyondRate(session, routeId)
+                && isBeyondWindow(session, routeId)
                 && deferRoute(session, routeId, bytes, start, end)) {
             session.listener.onResult(tag, DEFERRED);
         } else {
@@ -199,12 +197,8 @@ public final class StreamClient {
     }
 
     /** Only a route that replaces none may be refused here, or the node's results for the earlier one would follow the refusal. */
-    private boolean isBeyondRate(StreamSession session, long routeId) {
-        if (!session.rate.isLimited() || session.rate.takeToken()) {
-            return false;
-        }
-        session.rate.refillTokens(readNanos());
-        return !session.rate.takeToken() && routeId > session.maxRouteId;
+    private boolean isBeyondWindow(StreamSession session, long routeId) {
+        return session.window.isLimited() && !session.window.admitRoute(tick) && routeId > session.maxRouteId;
     }
 
     private boolean deferRoute(StreamSession session, long routeId, byte[] bytes, int start, int end) {
@@ -220,7 +214,7 @@ public final class StreamClient {
     /** Returns whether no route is left. No request waits for their results, which therefore count as changes. */
     private boolean sendDeferredRoutes(StreamSession session) {
         DeferredRoutes routes = Objects.requireNonNull(session.deferredRoutes);
-        int spareCount = session.rate.takeSpareTokens(tickNanos);
+        int spareCount = session.window.countSpareRoutes(tick);
         routes.sendRoutes(findRefusal(session) == null ? spareCount : 0, (routeId, update) -> {
             int requestId = pending.skipId();
             writeIfFull(beginFrame(session, Frames.ANNOUNCE, requestId, routeId, update.readableBytes())
@@ -238,10 +232,6 @@ public final class StreamClient {
         }
     }
 
-    private long readNanos() {
-        return eventLoop.ticker().nanoTime();
-    }
-
     private ByteBuf beginRequest(StreamSession session, int type, long tag, long routeId, int updateLength) {
         if (type == Frames.ANNOUNCE) {
             session.recordReplacement(routeId);
@@ -250,6 +240,9 @@ public final class StreamClient {
     }
 
     private ByteBuf beginFrame(StreamSession session, int type, int requestId, long routeId, int updateLength) {
+        if (type == Frames.ANNOUNCE) {
+            session.window.recordAnnouncement();
+        }
         ByteBuf buffer = getOutput();
         long header = (long) type << 24 | ((type == Frames.ANNOUNCE ? 16 : 8) + updateLength);
         buffer.writeLong(header << 32 | Integer.toUnsignedLong(session.id)).writeInt(requestId);
@@ -346,7 +339,6 @@ public final class StreamClient {
 
     private void advanceTick() {
         tick++;
-        tickNanos = readNanos();
         deferringSessions.removeIf(this::sendDeferredRoutes);
         pending.completeUntilTick(tick - timeoutTicks, timedOut);
         int silenceTicks = Math.max(MIN_SILENCE_TICKS, timeoutTicks);
@@ -402,6 +394,14 @@ public final class StreamClient {
         }
 
         @Override
+        public void channelReadComplete(ChannelHandlerContext context) {
+            if (!deferringSessions.isEmpty()) {
+                deferringSessions.removeIf(StreamClient.this::sendDeferredRoutes);
+            }
+            context.fireChannelReadComplete();
+        }
+
+        @Override
         protected void handleFrame(int type, byte[] bytes, int start, int end) {
             if (disconnected != null) {
                 return;
@@ -417,7 +417,7 @@ public final class StreamClient {
                 return;
             }
             if (type == Frames.ROUTE_RESULT) {
-                session.rate.recordResult(result.reason == Reason.OVERLOADED && result.detail == null, tickNanos);
+                session.window.recordResult(result.reason == Reason.OVERLOADED && result.detail == null, tick);
             }
             boolean isFirst =
                     type != Frames.VERDICT_CHANGE && pending.completeRequest((int) INT.get(bytes, start + 4), result);

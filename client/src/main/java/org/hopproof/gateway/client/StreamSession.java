@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 public final class StreamSession {
     final int id;
     final StreamListener listener;
-    final SendRate rate;
+    final SendWindow window = new SendWindow();
     final CompletableFuture<Void> opened = new CompletableFuture<>();
 
     /** The result of every request once the session is closed or denied. */
@@ -33,8 +33,7 @@ public final class StreamSession {
     /** Each of the node's threads sets and clears a mark of its own. */
     private int staleMarkCount;
 
-    StreamSession(StreamClient client, int id, StreamListener listener, SendRate rate) {
-        this.rate = rate;
+    StreamSession(StreamClient client, int id, StreamListener listener) {
         this.client = client;
         this.id = id;
         this.listener = listener;

@@ -84,12 +84,12 @@ class DeferringClientTest implements StreamListener {
         session.announce(routeId, routeId, Update.of(Role.PROVIDER, asn));
     }
 
-    /** Reports a millisecond of refusals that ends at {@code endNanos}, and then exceeds the resulting limit. */
-    private void sendFlood(StreamSession session, long endNanos) {
-        for (int count = 0; count < 1_000; count++) {
-            session.rate.recordResult(true, endNanos - 1_000_000);
+    /** Reports refusals in the client's first tick, and then exceeds the resulting window. */
+    private void sendFlood(StreamSession session) {
+        for (int count = 0; count <= SendWindow.MAX_REFUSAL_COUNT; count++) {
+            session.window.recordAnnouncement();
+            session.window.recordResult(true, 0);
         }
-        session.rate.recordResult(true, endNanos);
         for (int routeId = 0; routeId < ROUTE_COUNT; routeId++) {
             announceRoute(session, routeId, 1 + routeId);
         }
@@ -112,11 +112,10 @@ class DeferringClientTest implements StreamListener {
             EventLoop loop = transport.getNextEventLoop();
 
             StreamSession session = loop.submit(() -> {
-                        long startNanos = loop.ticker().nanoTime();
                         StreamSession opened = new StreamClient(
                                         transport, loop, address, identity.getFingerprint(), Duration.ofMinutes(2))
                                 .openSession(1, "", this);
-                        sendFlood(opened, startNanos);
+                        sendFlood(opened);
                         return opened;
                     })
                     .get();

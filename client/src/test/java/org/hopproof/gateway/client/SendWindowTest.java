@@ -7,12 +7,11 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The node is a model with a queue, in which a refusal costs 40% of a verdict, and refusals come first. Rates are per millisecond. */
-class SendRateTest {
-    private static final long MILLI_NANOS = 1_000_000;
+class SendWindowTest {
     private static final int TICK_MILLIS = 50;
     private static final double REFUSAL_COST = 0.4;
 
-    private final SendRate rate = new SendRate(0);
+    private final SendWindow window = new SendWindow();
     private long nowMillis;
     private long deferredCount;
     private int queueMillis = 30;
@@ -24,10 +23,9 @@ class SendRateTest {
         long servedTotal = 0;
         for (long endMillis = nowMillis + millis; nowMillis < endMillis; nowMillis++) {
             int sentCount = 0;
-            if (rate.isLimited()) {
-                rate.refillTokens(nowMillis * MILLI_NANOS);
-            }
-            while (sentCount < offeredRate && (!rate.isLimited() || rate.takeToken())) {
+            int tick = (int) (nowMillis / TICK_MILLIS);
+            while (sentCount < offeredRate && (!window.isLimited() || window.admitRoute(tick))) {
+                window.recordAnnouncement();
                 sentCount++;
             }
             deferredCount += offeredRate - sentCount;
@@ -38,7 +36,7 @@ class SendRateTest {
             spareWork -= servedCount;
             queuedCount -= servedCount;
             for (int index = 0; index < servedCount + refusedCount; index++) {
-                rate.recordResult(index >= servedCount, nowMillis / TICK_MILLIS * TICK_MILLIS * MILLI_NANOS);
+                window.recordResult(index >= servedCount, tick);
             }
             servedTotal += servedCount;
         }
@@ -86,10 +84,10 @@ class SendRateTest {
     @Test
     void limitEndsAfterTheFlood() {
         offerRoutes(3_000, 1_000, 1_000);
-        assertThat(rate.isLimited()).isTrue();
+        assertThat(window.isLimited()).isTrue();
 
         offerRoutes(10, 1_000, 1_200);
 
-        assertThat(rate.isLimited()).isFalse();
+        assertThat(window.isLimited()).isFalse();
     }
 }

@@ -1,0 +1,89 @@
+package org.hopproof.gateway.client;
+
+/*
+ *             a period has more than MAX_REFUSAL_COUNT refusals
+ *   UNLIMITED ------------------------------------------------------------------> LIMITED
+ *             <---- for a second, no route has exceeded the window or waited ------------------
+ *
+ * A refusal costs a node nearly half as much as a verdict from its cache, so a session that sends three times the capacity
+ * would get little else. The window is what the node serves in a span of time. Its queue then stays within that span, and a
+ * node that pauses gets nothing more. The span begins below the 30 ms that a node queues for a session that it has had to refuse,
+ * and grows while nothing is refused, because a verdict may take longer than that.
+ */
+/** The number of one session's announcements that may be unanswered. A period is a tick of the client. Not thread-safe. */
+final class SendWindow {
+    /** 40,000 a second, which take the node under 2% of a core. */
+    static final int MAX_REFUSAL_COUNT = 2_000;
+
+    /** Also the window of the deferred routes, which thus leave the node's queue short for other sessions. */
+    static final int MIN_WINDOW = 2_048;
+
+    /** Consecutive routes share their paths and their pages at the node, so every third route would cost it far more than a third. */
+    private static final int MIN_RUN_LENGTH = 512;
+
+    /** The limits of the span, in periods, and its growth in a period without refusals. */
+    private static final double MIN_SPAN = 0.4;
+
+    private static final double MAX_SPAN = 1.2;
+    private static final double SPAN_STEP = 0.05;
+
+    private static final int QUIET_TICKS = 20;
+
+    private int pendingCount;
+    private int periodTick;
+    private int servedCount;
+    private int refusedCount;
+
+    private int previousServedCount;
+    private double span = MIN_SPAN;
+    private boolean isLimited;
+    private boolean isInRun;
+    private int lastFullTick;
+
+    boolean isLimited() {
+        return isLimited;
+    }
+
+    void recordAnnouncement() {
+        pendingCount++;
+    }
+
+    void recordResult(boolean isOverloaded, int tick) {
+        advanceTo(tick);
+        pendingCount--;
+        if (!isOverloaded) {
+            servedCount++;
+        } else if (++refusedCount > MAX_REFUSAL_COUNT) {
+            isLimited = true;
+            lastFullTick = tick;
+        }
+    }
+
+    private void advanceTo(int tick) {
+        if (tick != periodTick) {
+            previousServedCount = tick - periodTick == 1 ? servedCount : 0;
+            span = refusedCount > 0 ? MIN_SPAN : Math.min(MAX_SPAN, span + SPAN_STEP);
+            periodTick = tick;
+            servedCount = 0;
+            refusedCount = 0;
+            isLimited &= tick - lastFullTick <= QUIET_TICKS;
+        }
+    }
+
+    /** Returns whether a new route fits the window. Refusals narrow it, or they would make room for more of their kind. */
+    boolean admitRoute(int tick) {
+        advanceTo(tick);
+        int window = MIN_WINDOW + Math.max(0, (int) (span * Math.max(previousServedCount, servedCount)) - refusedCount);
+        isInRun = window - pendingCount >= (isInRun ? 1 : MIN_RUN_LENGTH);
+        lastFullTick = isInRun ? lastFullTick : tick;
+        return isInRun;
+    }
+
+    /** Returns how many deferred routes may be sent. The window stays in force. */
+    int countSpareRoutes(int tick) {
+        advanceTo(tick);
+        lastFullTick = tick;
+        int count = MIN_WINDOW - refusedCount - pendingCount;
+        return count >= MIN_RUN_LENGTH ? count : 0;
+    }
+}
