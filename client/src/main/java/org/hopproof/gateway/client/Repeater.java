@@ -78,6 +78,7 @@ final class Repeater {
     private final RetainedRequests requests = new RetainedRequests();
     private final Timeline recentRequests = new Timeline();
     private final Timeline overdueRequests = new Timeline();
+    private final Timeline twiceOverdueRequests = new Timeline();
     private final RouteOwners routes = new RouteOwners();
 
     /** By host, the owner that stands for its present connection: the host's index, plus the number of hosts for each loss. */
@@ -105,6 +106,7 @@ final class Repeater {
         Request request = requests.addRequest(isAnnounce ? Kind.ANNOUNCE : Kind.VERIFY, routeId, bytes, start, end);
         request.tag = tag;
         request.sentTick = scheduler.tick;
+        request.repeatedTick = scheduler.tick;
         request.firstHost = host;
         recentRequests.addRequest(request);
         scheduler.activateRepeater(this);
@@ -227,6 +229,7 @@ final class Repeater {
             return NONE;
         }
         scheduler.repetitionCount++;
+        request.repeatedTick = scheduler.tick;
         return host;
     }
 
@@ -304,9 +307,7 @@ final class Repeater {
         }
         if (result.reason == Reason.OVERLOADED) {
             isCongested = true;
-            if (host != request.firstHost) {
-                budget.suspendBurst();
-            }
+            budget.recordRefusal(host != request.firstHost);
         }
         Result held = request.heldResult;
         boolean isBest = held == null || request.heldHost == host || rankResult(result) > rankResult(held);
@@ -331,17 +332,18 @@ final class Repeater {
     }
 
     private void scoreResult(Request request, int host) {
+        boolean isRepeated = request.sentMask != 1 << request.firstHost;
+        boolean isPrompt = scheduler.tick - request.repeatedTick < OVERDUE_TICKS;
+        if (isPrompt && (!isRepeated || host != request.firstHost)) {
+            budget.recordPromptResult();
+        }
         if (request.firstHost != preferredHost) {
             return;
         }
-        if (host != preferredHost) {
-            switchScore += WIN_SCORE;
-            if (switchScore >= SWITCH_SCORE) {
-                switchHost(host);
-            }
-        } else if (switchScore > 0) {
-            int loss = request.sentMask != 1 << host ? WIN_SCORE : getAgeTicks(request) < OVERDUE_TICKS ? 1 : 0;
-            switchScore = Math.max(0, switchScore - loss);
+        int change = !isRepeated ? (isPrompt ? -1 : 0) : isPrompt && host != preferredHost ? WIN_SCORE : -WIN_SCORE;
+        switchScore = Math.max(0, Math.min(SWITCH_SCORE, switchScore + change));
+        if (change > 0 && switchScore == SWITCH_SCORE && budget.takeSwitch(scheduler.tick)) {
+            switchHost(host);
         }
     }
 
@@ -410,6 +412,7 @@ final class Repeater {
     boolean hasWork() {
         return !recentRequests.isEmpty()
                 || !overdueRequests.isEmpty()
+                || !twiceOverdueRequests.isEmpty()
                 || remainingScanCount > 0
                 || remainingGraceTicks > 0;
     }
@@ -423,7 +426,13 @@ final class Repeater {
                 sendRequest(request, host);
             }
         }
-        for (Request request; (request = overdueRequests.pollRequest(scheduler.tick - DEADLINE_TICKS)) != null; ) {
+        for (Request request; (request = overdueRequests.pollRequest(scheduler.tick - 2 * OVERDUE_TICKS)) != null; ) {
+            twiceOverdueRequests.addRequest(request);
+            if (request.sentMask != 1 << request.firstHost) {
+                budget.recordSlowRepetition();
+            }
+        }
+        for (Request request; (request = twiceOverdueRequests.pollRequest(scheduler.tick - DEADLINE_TICKS)) != null; ) {
             if (request.heldResult != null && !isUnanswered(request.heldResult)) {
                 completeRequest(request, request.heldHost, request.heldResult);
             }

@@ -27,6 +27,7 @@ final class RetainedRequests {
         long routeId;
         int slot;
         int sentTick;
+        int repeatedTick;
         int firstHost;
         int sentMask;
         int pendingMask;

@@ -179,11 +179,28 @@ class RepeaterTest implements FailoverListener {
         }
         runFor(5_000, 10);
 
-        int burst = RepeatBudget.MAX_TOKEN_COUNT + (isRefusing ? 40 : 220) * 10;
-        assertThat(hosts.get(0).requestCount + hosts.get(1).requestCount)
-                .isBetween(lastAsn + 1, lastAsn + lastAsn / RepeatBudget.REQUESTS_PER_REPETITION + burst);
+        assertThat(scheduler.repetitionCount).isBetween(1L, lastAsn / 40L);
+        assertThat(scheduler.switchCount).isZero();
         hosts.forEach(host -> host.reason = Reason.NONE);
         assertRoutesAreWatched();
+    }
+
+    /** A host shares its time among sessions, so it answers the few repetitions at once until the session switches to it. */
+    @Test
+    void overloadThatFollowsTheSessionCausesFewSwitches() {
+        startHosts(2);
+        for (int step = 0; step < 500; step++) {
+            int[] earlierCounts =
+                    hosts.stream().mapToInt(host -> host.requestCount).toArray();
+            runFor(10, 10);
+            for (int index = 0; index < 2; index++) {
+                SimulatedHost host = hosts.get(index);
+                boolean isFlooded = host.requestCount - earlierCounts[index] > 50;
+                host.delayMillis = isFlooded ? Math.min(80, host.delayMillis + 10) : 5;
+            }
+        }
+
+        assertThat(scheduler.switchCount).isBetween(1L, 4L);
     }
 
     @Test
