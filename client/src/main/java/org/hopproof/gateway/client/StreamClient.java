@@ -64,7 +64,6 @@ public final class StreamClient {
     private static final Result DEFERRED = Result.refuse(Reason.OVERLOADED, null);
 
     private final Address address;
-    private final EventLoop eventLoop;
     private final Channel channel;
     private final Future<?> ticker;
     private final int timeoutTicks;
@@ -109,7 +108,6 @@ public final class StreamClient {
             Duration timeout,
             boolean acceptsStaleMark) {
         this.address = address;
-        this.eventLoop = eventLoop;
         timeoutTicks = (int) (timeout.toMillis() / TICK_MILLIS) + 1;
         timedOut = Result.refuse(Reason.TIMEOUT, "no result from " + address + " in " + timeout.toMillis() + " ms");
         overloaded = Result.refuse(Reason.OVERLOADED, "the send queue to " + address + " is full");
