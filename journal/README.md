@@ -503,6 +503,7 @@ the [manual](../docs/README.md) describes the present.
 - [stop-logs-rejected-execution](bug-stop-logs-rejected-execution.md): A stop with a change in flight logged a `RejectedExecutionException` as an error.
 - [store-without-checksum](bug-store-without-checksum.md): One flipped bit in `node.db` replaced all link tokens while the node was `ready`.
 - [strict-mode-fails-open](bug-strict-mode-fails-open.md): Strict mode installed proven leaks past the limit, and on a node without the log.
+- [strict-mode-suspended-settings](bug-strict-mode-suspended-settings.md): Strict mode admitted every route while its host lacked the enforcement settings.
 - [suggest-route-server-peers](bug-suggest-route-server-peers.md): `policy suggest` made each peer behind a transparent route server a provider.
 - [summary-only-leak](bug-summary-only-leak.md): In FRR a leak inside a `summary-only` aggregate was neither rejected nor listed.
 - [suppress-fib-pending](bug-suppress-fib-pending.md): With FRR's `bgp suppress-fib-pending`, a rejection outlasted its leak (partly open).

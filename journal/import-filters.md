@@ -62,12 +62,26 @@ from report-only to enforce, and *withdrawal* is the router's own time when the 
 | FRR 10 | Filter, every list rewritten | 24.5 | 32.7 | 4.0 |
 | FRR 10 | Rejections | 39.6 | 18.6 | 8.2 |
 
-**The goal of 2 s is missed.** The routers stand in the way: a changed ASPA table makes BIRD filter all 1,180,000 routes again, on top of the 1.4 s that it needs to withdraw the leak at all.
+**The goal of 2 s was missed** in these runs. The routers stood in the way: a changed ASPA table made BIRD filter all 1,180,000 routes again, on top of the 1.4 s that it needs to withdraw the leak at all.
 The wrong guess was that the walk in BIRD's filter language was the cost: loading the table took 23.9 s of CPU with it and 23.1 s without. Threads gained nothing.
 With a kernel table, the customer's own withdrawal took 2.1 to 5.9 s in BIRD and 3.9 s or more in FRR, so no mechanism could have met the goal on this machine. No idle machine was measured, and FRR only once.
 
-Filters are recommended for every router: an arriving leak goes 1.7 to 2.2 times as fast on BIRD and 12 times on FRR, most of it is never announced, and no further prefix is. They have two costs.
-A leak that already stands leaves BIRD about a fifth later than with rejections. And FRR's BMP sends 148 MiB for the table, where its BGP session sends 22 MiB.
+Filters are recommended for every router: an arriving leak goes five to six times as fast, most of it is never announced, and no further prefix is. FRR's BMP sends 148 MiB for the table, where its BGP session sends 22 MiB.
+
+### A table for each direction in BIRD
+
+BIRD subscribes a session to every table that its filter's code names, whichever branch runs. So the providers' sessions now have an import function of their own, which names only the downstream tables.
+A second RTR session would need a second listener. Instead the node adds AS4294967295 to the records of downstream patterns, and a pipe copies those. `4294967295 ~ aspa_providers` is a type error in 3.1.8, and `net.asn` too;
+the attribute is a community list, so `(65535, 65535)` works. If a later BIRD changes that type, providers' leaks would stay, and the node would alert.
+
+| BIRD 3, 5 reserved cores | Arrival, s | Standing, s | BIRD's CPU for the arrival, s |
+|---|---|---|---|
+| One table | 2.75 | 7.4 | 9.4 |
+| The bound, beside it: providers not filtered at all | 2.08 | 4.4 | 3.9 |
+| Two tables, three later runs | 1.81 to 2.02 | 3.4 to 5.0 | 5.6 to 6.6 |
+
+A leak from a provider still makes BIRD check every session, and was not timed. The generated filter of BIRD 2 has the same two functions, also not timed.
+For a standing leak, BIRD needs 2.3 s to withdraw the routes even when the customer does, and FRR 3.4 s or more, so no filter can meet the goal there.
 
 ## Left out
 
@@ -88,13 +102,12 @@ on both versions: **a withdrawn route stayed in the kernel.**
 
 | Option | Assessment |
 |---|---|
-| **No `soft-reconfiguration inbound`, so FRR sends a route refresh** | Chosen. No prefix is ever flagged. Neighbors resend their routes for each change in their direction, which RFC 9324 discourages for RPKI, and a leaker must answer the refresh |
+| **No `soft-reconfiguration inbound`, so FRR sends a route refresh** | Chosen. No prefix is ever flagged. Neighbors resend their routes for each change in their direction, which RFC 9324 discourages for RPKI, and a leaker must answer the refresh. An arriving leak takes 6.2 to 6.5 s instead of 3.3 s (one run), and a standing one 10 to 12 s instead of 17 s |
 | Force a selection afterwards, with a `bgp bestpath` command | Not tried. FRR does not tell when the walk has ended, and routes stay wrong until then |
 | Change an attribute of every route with each filter | Not tried. It reinstalls the table, and misses prefixes without a route from a reloaded session |
 | `delay-timer 0`, and `clear bgp ADDRESS in` for only the sessions with an affected route | Not built. It would spare the other neighbors and the 1 s delay, but turns off FRR's re-evaluation after the operator's own changes |
 
 ## Next
 
-1. Give BIRD a table for each direction, so that a customer's leak does not make it filter the providers' tables again, as FRR's lists already avoid. It needs a second RTR session and an import function for each direction.
+1. Refresh only FRR's sessions that have an affected route, without its delay timer (the last option above).
 2. Run the four vendors' formats, and ARouteServer, for real.
-3. Move the tutorial, which still shows rejections over BGP, to RTR or a generated filter.

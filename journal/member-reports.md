@@ -78,3 +78,5 @@ So a neighbor X announced the invented path `X A B`. If the verifier had the lin
 
 A neighbor is now accused exactly if its own two hops prove the leak. The sample and its time are chosen for each network and neighbor, over all incidents, since one notice for each incident would show the same bit.
 That costs a pass over the listed leaks every 10 s, which decodes only the paths that a neighbor leaks. What remains is that a verifier may skip the question to A if other hops were cached, which a colluding A could already see.
+
+On the tutorial's four nodes and two BIRDs, in one run, the victim's `status` showed the leak 4.4 s after its announcement, and a mistyped provider showed 4.0 s after its acknowledgement.
