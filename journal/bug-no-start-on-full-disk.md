@@ -10,3 +10,6 @@ A model found it, testing 72a28ff1.
 
 **It returned with the private record.** Opening `records.db` switched it to a write-ahead log, which needs two new files. The cache now keeps its rollback journal, so a start only reads it.
 A save takes three fsyncs in place of one, which [costs about 1 ms](private-record.md). The test is `StateCacheTest.openingAnExistingCacheWritesNothing`.
+
+**A disk that hangs** stopped the syncs too, since each waited for its save, and the host became stale. A save now runs on another thread. The sync still waits for it, so an acknowledged record is on a healthy disk,
+but only for 10 s, and later syncs do not wait until it has ended. The test is `StateDriverTest.hungCacheStopsNeitherSyncsNorChanges`.

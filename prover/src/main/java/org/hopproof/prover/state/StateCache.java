@@ -50,7 +50,7 @@ public final class StateCache implements Closeable {
     /** @param elapsedMillis the time for which the host has run since it saved {@code ciphertext} */
     public record Entry(byte[] ciphertext, long elapsedMillis) {}
 
-    private final Database database;
+    final Database database;
     private final Clock clock;
 
     /** The monotonic time at which the uptime was 0, had the host never stopped. */

@@ -1,9 +1,7 @@
 package org.hopproof.prover.state;
 
-import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -32,8 +30,6 @@ import org.hopproof.net.TaskGuard;
 import org.hopproof.net.rpc.RpcException;
 import org.hopproof.prover.state.proto.NetworkState;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Runs the {@link StateSynchronizer} of each of a writer's networks against the log and the cache. Thread-safe; no method
@@ -45,7 +41,6 @@ import org.slf4j.LoggerFactory;
  * network. A sync visits only the networks that have changed or have work, and all once a second.
  */
 public final class StateDriver implements AutoCloseable {
-    private static final Logger LOGGER = LoggerFactory.getLogger(StateDriver.class);
     private static final long POLL_INTERVAL_MILLIS = 20;
     private static final long UPTIME_SAVE_INTERVAL_NANOS = TimeUnit.MINUTES.toNanos(1);
 
@@ -87,7 +82,7 @@ public final class StateDriver implements AutoCloseable {
     private final RegisterClient client;
     private final LogMirror mirror;
     private final Lock lock = new ReentrantLock(true);
-    private final @Nullable StateCache cache;
+    private final @Nullable CacheWriter cacheWriter;
     private final Listener listener;
     private final Executor planningExecutor;
     private final Map<Integer, StateSynchronizer> networks;
@@ -97,7 +92,6 @@ public final class StateDriver implements AutoCloseable {
     /** The networks that may have something to write, in the order of their turns. */
     private final Set<StateSynchronizer> active = new LinkedHashSet<>();
 
-    private final Map<Integer, byte[]> unsaved = new HashMap<>();
     private Directory directory;
     private boolean isSyncRequested;
 
@@ -110,8 +104,6 @@ public final class StateDriver implements AutoCloseable {
 
     /** Why the driver only reads, or nothing. */
     private volatile String stopCause = "";
-
-    private volatile String cacheFailure = "";
 
     /** Written under the lock of {@link #tasks}, so that no task is queued after the last has run. */
     private volatile boolean isClosed;
@@ -132,7 +124,7 @@ public final class StateDriver implements AutoCloseable {
         this.writer = writer;
         this.client = client.getRegisterClient(writer.key().getFingerprint());
         mirror = new LogMirror(client, this.client, new SyncHandler(), writer.clock());
-        this.cache = cache;
+        cacheWriter = cache == null ? null : new CacheWriter(cache);
         this.listener = listener;
         Map<Integer, StateCache.Entry> entries = cache == null ? Map.of() : cache.takeEntries();
         networks = origins.parallelStream()
@@ -188,7 +180,7 @@ public final class StateDriver implements AutoCloseable {
 
     /** Returns why the cache lacks a record that is in effect, or nothing. */
     public Optional<String> findCacheFailure() {
-        return Optional.of(cacheFailure).filter(failure -> !failure.isEmpty());
+        return Optional.ofNullable(cacheWriter).flatMap(CacheWriter::findFailure);
     }
 
     private boolean queueTask(Runnable task) {
@@ -207,7 +199,7 @@ public final class StateDriver implements AutoCloseable {
         }
         stopCause = "the node is stopping";
         runTasks(null);
-        runLocked(this::saveRecords);
+        runLocked(() -> saveRecords(Map.of(), true));
     }
 
     /** Returns whether a network still has work. */
@@ -340,13 +332,13 @@ public final class StateDriver implements AutoCloseable {
         Collection<StateSynchronizer> visited = needsAll ? networks.values() : selectVisited(view, changes.keySet());
         boolean isParallel = changes.size() > MAX_SERIAL_COUNT || (needsAll && visited.size() > MAX_SERIAL_COUNT);
         directory = view.directory();
-        unsaved.putAll((isParallel ? visited.parallelStream() : visited.stream())
+        Map<Integer, byte[]> ciphertexts = (isParallel ? visited.parallelStream() : visited.stream())
                 .flatMap(network -> Stream.ofNullable(network.handleSync(view, changes.get(network.getAsn())))
                         .map(ciphertext -> Map.entry(network.getAsn(), ciphertext)))
-                .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue)));
-        if (!unsaved.isEmpty() || view.syncSendMonotonicNanos() - uptimeSavedNanos >= UPTIME_SAVE_INTERVAL_NANOS) {
-            saveRecords();
-        }
+                .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue));
+        boolean isUptimeDue = view.syncSendMonotonicNanos() - uptimeSavedNanos >= UPTIME_SAVE_INTERVAL_NANOS;
+        uptimeSavedNanos = isUptimeDue ? view.syncSendMonotonicNanos() : uptimeSavedNanos;
+        saveRecords(ciphertexts, isUptimeDue);
         publishViews(visited, isParallel);
         return visited;
     }
@@ -383,21 +375,9 @@ public final class StateDriver implements AutoCloseable {
         }
     }
 
-    /** The records are on a majority of the replicas, so a host whose disk fails goes on, like one on an old disk. */
-    private void saveRecords() {
-        uptimeSavedNanos = writer.clock().getMonotonicNanos();
-        try {
-            if (cache != null) {
-                cache.saveRecords(unsaved);
-            }
-            unsaved.clear();
-            cacheFailure = "";
-        } catch (IOException e) {
-            if (cacheFailure.isEmpty()) {
-                LOGGER.error(
-                        "Cannot save the cache, which restores records after a forced recovery: {}", e.getMessage());
-            }
-            cacheFailure = Objects.toString(e.getMessage(), e.toString());
+    private void saveRecords(Map<Integer, byte[]> ciphertexts, boolean isUptimeDue) {
+        if (cacheWriter != null) {
+            cacheWriter.saveRecords(ciphertexts, isUptimeDue);
         }
     }
 

@@ -21,6 +21,7 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.hopproof.core.policy.Policy;
@@ -283,6 +284,27 @@ class StateDriverTest {
         assertThat(slow).isNotDone();
         release.release();
         slow.join();
+    }
+
+    /** A save waits for the monitor of the cache's database, as it would for a disk that hangs. */
+    @Test
+    void hungCacheStopsNeitherSyncsNorChanges() throws Exception {
+        startLog(1);
+        List<NetworkOrigin> origins = createNetworks(1);
+        Host host = new Host().start(origins);
+        host.waitForStatus(StateStatus.READY);
+
+        synchronized (host.cache.database) {
+            host.driver.submitChange(ASN, setPolicy(2, 20)).get(60, TimeUnit.SECONDS);
+            host.driver.submitChange(ASN, setPolicy(2, 21)).get(60, TimeUnit.SECONDS);
+            assertThat(host.driver.findCacheFailure()).get().asString().contains("took over 10 s");
+        }
+
+        waitUntil(() -> host.driver.findCacheFailure().isEmpty());
+        host.close();
+        replicas.remove(0).close();
+        host.start(origins).waitForStatus(StateStatus.STARTING);
+        assertThat(States.getPolicy(host.views.get(ASN).cached()).customers()).containsExactly(21);
     }
 
     @Test
