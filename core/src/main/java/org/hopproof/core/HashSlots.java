@@ -32,6 +32,17 @@ public final class HashSlots {
         return (int) (table[hash & (table.length - 1)] + table[(hash + 3) & (table.length - 1)]);
     }
 
+    /** Like {@link #prefetchSlot}, for a range of {@code hashes}. */
+    public int prefetchSlots(int[] hashes, int start, int end) {
+        long[] table = slots;
+        int mask = table.length - 1;
+        long sum = 0;
+        for (int index = start; index < end; index++) {
+            sum += table[hashes[index] & mask] + table[(hashes[index] + 3) & mask];
+        }
+        return (int) sum;
+    }
+
     public int getCapacity() {
         return slots.length;
     }

@@ -104,10 +104,12 @@ public final class NormalizedPath {
         resize(Math.min(update.pathLength, MAX_LENGTH));
         int count = 0;
         int previous = 0;
-        for (int i = update.pathLength - 1; i >= 0; i--) {
-            int asn = update.path[i];
+        // The index ascends, because a path of one ASN would deoptimize a loop that counts down.
+        for (int index = 0; index < update.pathLength; index++) {
+            int position = update.pathLength - index;
+            int asn = update.path[position - 1];
             if (asn == 0) {
-                return "the AS path holds AS0, which is reserved, at position " + (i + 1);
+                return "the AS path holds AS0, which is reserved, at position " + position;
             }
             if (asn != previous) {
                 if (count == MAX_LENGTH) {

@@ -105,6 +105,11 @@ public final class LeafAddress {
         return Proofs.getPaddedLength(leafCount);
     }
 
+    /** Loads fields from both ends of the object into the core's cache. The caller must keep the result. */
+    public int prefetchFields() {
+        return network + position;
+    }
+
     public int getNetwork() {
         return network;
     }

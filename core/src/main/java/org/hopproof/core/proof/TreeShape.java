@@ -36,18 +36,14 @@ public final class TreeShape {
     /** By directory index, 1 plus the rank, or 0. It ends with the last ranked index. */
     private final char[] ranks;
 
-    private final int[] positionsByRank;
+    /** By tier, the difference between a leaf's position and its value in {@link #ranks}. */
+    private final int[] positionOffsets = new int[LAST_TIER];
 
     private TreeShape(int number, int[] rankedAsns, char[] ranks) {
         this.number = number;
         this.rankedAsns = rankedAsns;
         this.ranks = ranks;
-        positionsByRank = new int[rankedAsns.length];
-        for (int tier = 0; tier < LAST_TIER; tier++) {
-            for (int index = 0; index < getTierSize(tier, 0); index++) {
-                positionsByRank[FIRST_RANKS[tier] + index] = getFirstPosition(tier, 0) + index;
-            }
-        }
+        Arrays.setAll(positionOffsets, tier -> getFirstPosition(tier, 0) - FIRST_RANKS[tier] - 1);
     }
 
     /**
@@ -137,7 +133,13 @@ public final class TreeShape {
             return NO_POSITION;
         }
         int rank = subjectIndex < ranks.length ? ranks[subjectIndex] : 0;
-        return rank == 0 ? getFirstPosition(LAST_TIER, leafCount) + subjectIndex : positionsByRank[rank - 1];
+        int tier = ((FIRST_RANKS[1] - rank) >>> 31) + ((FIRST_RANKS[2] - rank) >>> 31);
+        return rank == 0 ? getFirstPosition(LAST_TIER, leafCount) + subjectIndex : positionOffsets[tier] + rank;
+    }
+
+    /** Loads what {@link #findPosition} reads into the core's cache. The caller must keep the result. */
+    public int prefetchRank(int subjectIndex) {
+        return subjectIndex < ranks.length ? ranks[subjectIndex] : 0;
     }
 
     /** Returns the number of edges between the root and {@code position}. */

@@ -1,5 +1,6 @@
 package org.hopproof.core.verdict;
 
+import java.util.Arrays;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.hopproof.core.path.Role;
@@ -77,7 +78,8 @@ public final class VerdictRules {
      * that is proven not to descend, after one that is proven not to ascend. The hop to the verifier is included.
      */
     public static int[] findLeakHops(Result result, Role role) {
-        IntStream.Builder leakHops = IntStream.builder();
+        int[] leakHops = new int[result.hopCount];
+        int leakCount = 0;
         boolean hasLeftUpRamp = false;
         for (int hop = 0; hop < result.hopCount && result.leakProven; hop++) {
             int code = result.hopCodes[hop] | result.getAspaCode(hop);
@@ -87,11 +89,11 @@ public final class VerdictRules {
                     : extendsRamp(code >> RECEIVER_SHIFT & 3, !isOwnHop);
             boolean isLeak = hasLeftUpRamp && !mayDescend;
             if (isLeak) {
-                leakHops.add(hop);
+                leakHops[leakCount++] = hop;
             }
             hasLeftUpRamp = (hasLeftUpRamp && !isLeak) || !extendsRamp(code >> SENDER_SHIFT & 3, true);
         }
-        return leakHops.build().toArray();
+        return Arrays.copyOf(leakHops, leakCount);
     }
 
     /**

@@ -224,12 +224,12 @@ public final class Directory {
         return index < asns.length && subjectIndex < commitments.getLeafCount(index);
     }
 
-    /** Loads what {@link #locateLeaf} and {@link #getEpoch} read into the core's cache. The caller must keep the result. */
-    public int prefetchCommitment(int index) {
-        return commitments.prefetchRow(index) + epochs[index];
+    /** Loads what {@link #locateLeaf} reads into the core's cache. The caller must keep the result. */
+    public int prefetchLeaf(int index, int subjectIndex) {
+        return commitments.prefetchRow(index) + shapes.getCurrentShape().prefetchRank(subjectIndex);
     }
 
-    /** Like {@link #prefetchCommitment}, for {@link #findIndex}. */
+    /** Like {@link #prefetchLeaf}, for {@link #findIndex}. */
     public int prefetchIndex(int asn) {
         return indexByAsn.prefetchSlot(asn);
     }

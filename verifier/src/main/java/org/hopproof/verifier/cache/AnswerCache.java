@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * the old one sees older facts. The table has what a verdict needs; what only a question needs is in LinkDetails.
  */
 /**
- * One network's verified answers, shared by its event loops. The prefetches, {@link #readHops}, {@link #findWord}
+ * One network's verified answers, shared by its event loops. The prefetches, {@link #readHops}, {@link #findAnsweredIndex}, {@link #findWord}
  * and {@link #getOutcomeCount} are thread-safe. Every other method needs the {@link CacheLock}.
  *
  * <p>An {@code end} is the position of one end's {@link LinkEnd} word, and {@code end ^ 1} is that of the other end. It
@@ -112,17 +112,35 @@ public final class AnswerCache {
         return entry < 0 ? 0 : (long) WORDS.getOpaque(entries, getEnd(entry, prover, subject));
     }
 
-    /** Loads the entries of the links of the path at {@code offset} into the core's cache. The caller must keep the result. */
-    public int prefetchLinks(int[] asns, int offset, int hopCount) {
+    public static int hashKey(long key) {
+        return (int) SecretHash.addWord(0, key);
+    }
+
+    /** Loads the entries of a range of values of {@link #hashKey} into the core's cache. The caller must keep the result. */
+    public int prefetchLinks(int[] hashes, int start, int end) {
         long[] entries = table;
         int mask = entries.length - 1;
-        int sum = 0;
-        for (int position = offset; position < offset + hopCount; position++) {
+        long sum = 0;
+        for (int index = start; index < end; index++) {
             // A probe usually ends in one of two entries.
-            int homeEntry = getHomeEntry(entries, getKey(asns[position], asns[position + 1]));
-            sum += (int) (entries[homeEntry & mask] + entries[(homeEntry + 2 * STRIDE - 1) & mask]);
+            int homeEntry = hashes[index] & -STRIDE;
+            sum += entries[homeEntry & mask] + entries[(homeEntry + 2 * STRIDE - 1) & mask];
         }
-        return sum;
+        return (int) sum;
+    }
+
+    /** Returns the directory index of an end of the link with {@code key} that has an answer of any epoch, or -1. */
+    public int findAnsweredIndex(long key, int hash) {
+        long[] entries = table;
+        int entry = findEntry(entries, key, hash);
+        if (entry < 0) {
+            return -1;
+        }
+        long firstWord = (long) WORDS.getOpaque(entries, entry + ENDS);
+        long secondWord = (long) WORDS.getOpaque(entries, entry + ENDS + 1);
+        // No branch, because either end is as likely to have answered.
+        long word = firstWord ^ ((firstWord ^ secondWord) & (LinkEnd.getAnswerCode(firstWord) - 1) >> 31);
+        return LinkEnd.getIndex(word) | (LinkEnd.getAnswerCode(word) - 1) >> 31;
     }
 
     /**
@@ -156,11 +174,15 @@ public final class AnswerCache {
         }
     }
 
-    /** Loads the entry of {@code formerEnd} into the core's cache. It needs no lock. The caller must keep the result. */
-    public int prefetchEnd(int formerEnd) {
+    /** Loads the entries of a range of {@code formerEnds} into the core's cache. The caller must keep the result. */
+    public int prefetchEnds(int[] formerEnds, int start, int end) {
         long[] entries = table;
-        int entry = formerEnd & (entries.length - STRIDE);
-        return (int) (entries[entry] + entries[entry + STRIDE - 1]);
+        long sum = 0;
+        for (int index = start; index < end; index++) {
+            int entry = formerEnds[index] & (entries.length - STRIDE);
+            sum += entries[entry] + entries[entry + STRIDE - 1];
+        }
+        return (int) sum;
     }
 
     /** Returns a number that changes after an outcome has changed a word. It starts at 0. */
@@ -520,14 +542,14 @@ public final class AnswerCache {
         return targetEntry;
     }
 
-    private static int getHomeEntry(long[] entries, long key) {
-        return (int) SecretHash.addWord(0, key) & (entries.length - STRIDE);
-    }
-
     /** Returns the entry of {@code key}, or the complement of the empty entry at which it belongs. */
     private static int findEntry(long[] entries, long key) {
+        return findEntry(entries, key, hashKey(key));
+    }
+
+    private static int findEntry(long[] entries, long key, int hash) {
         int mask = entries.length - STRIDE;
-        for (int entry = getHomeEntry(entries, key); ; entry = (entry + STRIDE) & mask) {
+        for (int entry = hash & mask; ; entry = (entry + STRIDE) & mask) {
             long found = (long) WORDS.getAcquire(entries, entry);
             if (found == key) {
                 return entry;

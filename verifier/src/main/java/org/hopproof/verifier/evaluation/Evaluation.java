@@ -173,6 +173,11 @@ public final class Evaluation extends Slot<PathSource> {
         awaitsPeerClaims = false;
     }
 
+    /** Loads fields from both ends of the object into the core's cache. The caller must keep the result. */
+    int prefetchFields() {
+        return index + pathId + (isRetryable ? 1 : 0);
+    }
+
     public int getPathId() {
         return pathId;
     }

@@ -8,7 +8,6 @@ import org.hopproof.core.policy.AspaRecords;
 import org.hopproof.core.verdict.Answer;
 import org.hopproof.core.verdict.Reason;
 import org.hopproof.core.verdict.Result;
-import org.hopproof.log.directory.Directory;
 import org.hopproof.verifier.cache.AnswerCache;
 import org.hopproof.verifier.cache.CacheLock;
 import org.hopproof.verifier.fetch.AnswerSources;
@@ -19,7 +18,6 @@ import org.hopproof.verifier.fetch.Querier;
 import org.hopproof.verifier.fetch.QuestionDispatcher;
 import org.hopproof.verifier.fetch.SlotTable;
 import org.hopproof.verifier.fetch.Waiters;
-import org.hopproof.verifier.path.PathStore;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -82,7 +80,7 @@ public final class Pipeline implements Waiters {
     private final PathEvaluator evaluator;
     private final QuestionPlanner planner;
     private final int[] batch = new int[BATCH_SIZE];
-    private final int[] origins = new int[BATCH_SIZE];
+    private final PathPrefetcher prefetcher = new PathPrefetcher(evaluations);
 
     /** Each is a waiter, the epoch of its answer or 0, and the outcome. */
     private final LongArrayList messages = new LongArrayList();
@@ -144,6 +142,15 @@ public final class Pipeline implements Waiters {
         scheduler.markReady(evaluation);
     }
 
+    /** Loads the records of the next {@code count} evaluations into the core's cache. The caller must keep the result. */
+    public int prefetchFreeEvaluations(int count) {
+        int sum = 0;
+        for (int index = 0, endIndex = evaluations.countFreeSlots(count); index < endIndex; index++) {
+            sum += evaluations.peekFreeSlot(index).prefetchFields();
+        }
+        return sum;
+    }
+
     /** Reports that the path of the evaluation in {@code slot} now has {@code pathId}. Not during {@link #runStages}. */
     public void movePath(int slot, int pathId) {
         evaluations.getSlot(slot).pathId = pathId;
@@ -191,7 +198,8 @@ public final class Pipeline implements Waiters {
         try {
             wakePaths();
             for (int count = scheduler.pollBatch(batch); count > 0; count = scheduler.pollBatch(batch)) {
-                prefetchLinks(count);
+                int missingCount = prefetcher.prefetchPaths(batch, count, log.getDirectory());
+                prefetchSum += dispatcher.prefetchFreeQuestions(missingCount);
                 stepPaths(count);
                 dispatcher.sendLookups();
                 wakePaths();
@@ -217,10 +225,15 @@ public final class Pipeline implements Waiters {
 
     private void prefetchWaiters(int start, int end) {
         int sum = 0;
-        for (int index = start; index < end; index++) {
-            Evaluation evaluation = evaluations.getSlot(Evaluation.getSlot(messages.getLong(index) >>> WAITER_SHIFT));
+        for (int index = 0; index < end - start; index++) {
+            batch[index] = Evaluation.getSlot(messages.getLong(start + index) >>> WAITER_SHIFT);
+        }
+        for (int index = 0; index < end - start; index++) {
+            sum += evaluations.getSlot(batch[index]).prefetchFields();
+        }
+        for (int index = 0; index < end - start; index++) {
+            Evaluation evaluation = evaluations.getSlot(batch[index]);
             sum += evaluation.getOwner().store.prefetchPath(evaluation.pathId);
-            batch[index - start] = evaluation.index;
         }
         for (int index = 0; index < end - start; index++) {
             Evaluation evaluation = evaluations.getSlot(batch[index]);
@@ -258,30 +271,6 @@ public final class Pipeline implements Waiters {
         } catch (RuntimeException | OutOfMemoryError e) {
             return decideFailure(evaluation, e);
         }
-    }
-
-    /** Also prefetches the commitment of each origin, which is the prover of most first questions and in no cache. */
-    private void prefetchLinks(int count) {
-        Directory directory = log.getDirectory();
-        int sum = 0;
-        for (int index = 0; index < count; index++) {
-            Evaluation evaluation = evaluations.getSlot(batch[index]);
-            PathSource source = evaluation.getOwner();
-            int pathId = evaluation.pathId;
-            int[] page = source.store.getPage(pathId);
-            int offset = PathStore.getAsnsOffset(pathId);
-            origins[index] = page[offset];
-            sum += directory.prefetchIndex(page[offset])
-                    + source.querier.getCache().prefetchLinks(page, offset, source.store.getLength(pathId) - 1)
-                    + (evaluation.isBackground() ? source.prefetchResultTarget(pathId) : 0);
-        }
-        for (int index = 0; index < count; index++) {
-            origins[index] = directory.findIndex(origins[index]);
-        }
-        for (int index = 0; index < count; index++) {
-            sum += origins[index] < 0 ? 0 : directory.prefetchCommitment(origins[index]);
-        }
-        prefetchSum += sum;
     }
 
     private void stepPaths(int count) {

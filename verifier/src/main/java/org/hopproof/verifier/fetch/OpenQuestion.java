@@ -50,6 +50,11 @@ final class OpenQuestion extends Slot<Querier> {
         super(table, index);
     }
 
+    /** Loads fields from both ends of the object and of its address into the core's cache. The caller must keep the result. */
+    int prefetchFields() {
+        return index + kind + address.prefetchFields();
+    }
+
     boolean isLookup() {
         return kind == AnswerCache.LOOKING_UP;
     }

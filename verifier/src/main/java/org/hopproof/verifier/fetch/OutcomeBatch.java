@@ -41,6 +41,11 @@ final class OutcomeBatch implements AnswerListener, SealedAnswerSource.Listener 
     private final int[] tags = new int[AnswerBatch.CAPACITY];
     private final int[] openingLengths = new int[AnswerBatch.CAPACITY];
     private final long[] answerTokens = new long[AnswerBatch.CAPACITY];
+    private final int[] ends = new int[AnswerBatch.CAPACITY];
+
+    /** A run is a sequence of outcomes for one querier. The last element ends the last run. */
+    private final int[] runStarts = new int[AnswerBatch.CAPACITY + 1];
+
     private final IntArrayList failedTags = new IntArrayList();
     private final List<Reason> failureReasons = new ArrayList<>();
     private int size;
@@ -179,17 +184,28 @@ final class OutcomeBatch implements AnswerListener, SealedAnswerSource.Listener 
     private void prefetchQuestions(int count) {
         int sum = 0;
         for (int index = 0; index < count; index++) {
-            OpenQuestion question = questions.getSlot(tags[index]);
-            sum += question.kind + question.address.getSubject();
+            sum += questions.getSlot(tags[index]).prefetchFields();
         }
         prefetchSum += sum;
     }
 
+    @SuppressWarnings("ReferenceEquality")
     private void prefetchEnds(int count) {
-        int sum = 0;
+        Querier runQuerier = null;
+        int runCount = 0;
         for (int index = 0; index < count; index++) {
             OpenQuestion question = questions.getSlot(tags[index]);
-            sum += question.getOwner().getCache().prefetchEnd(question.end);
+            ends[index] = question.end;
+            if (question.getOwner() != runQuerier) {
+                runQuerier = question.getOwner();
+                runStarts[runCount++] = index;
+            }
+        }
+        runStarts[runCount] = count;
+        int sum = 0;
+        for (int run = 0; run < runCount; run++) {
+            Querier querier = questions.getSlot(tags[runStarts[run]]).getOwner();
+            sum += querier.getCache().prefetchEnds(ends, runStarts[run], runStarts[run + 1]);
         }
         prefetchSum += sum;
     }

@@ -68,6 +68,15 @@ public final class QuestionDispatcher {
         questions.releaseOwner(querier);
     }
 
+    /** Loads the records of the next {@code count} questions into the core's cache. The caller must keep the result. */
+    public int prefetchFreeQuestions(int count) {
+        int sum = 0;
+        for (int index = 0, endIndex = questions.countFreeSlots(count); index < endIndex; index++) {
+            sum += questions.peekFreeSlot(index).prefetchFields();
+        }
+        return sum;
+    }
+
     public boolean isFull() {
         return questions.getUsedCount() >= MAX_QUESTION_COUNT;
     }

@@ -41,6 +41,16 @@ public final class SlotTable<S extends Slot<O>, O extends SlotOwner> {
         return (S) slots[index];
     }
 
+    /** Returns how many of the next {@code count} allocations will reuse a record. */
+    public int countFreeSlots(int count) {
+        return Math.min(count, freeCount);
+    }
+
+    /** Returns the free record that follows {@code skippedCount} others in the order of allocation. */
+    public S peekFreeSlot(int skippedCount) {
+        return getSlot(freeIndexes[freeCount - 1 - skippedCount]);
+    }
+
     public int getUsedCount() {
         return endIndex - 1 - freeCount;
     }

@@ -42,6 +42,11 @@ final class HashIndex {
         return slots.prefetchSlot(hashKey(key));
     }
 
+    /** Like {@link #prefetchKey}, for a range of values of {@link #hashKey}. */
+    int prefetchHashes(int[] hashes, int start, int end) {
+        return slots.prefetchSlots(hashes, start, end);
+    }
+
     /** Like {@link #findId}, but reads no record, and so rarely returns the id of another key. */
     int findLikelyId(long key) {
         int hash = hashKey(key);
@@ -68,7 +73,7 @@ final class HashIndex {
         return removedId;
     }
 
-    private static int hashKey(long key) {
+    static int hashKey(long key) {
         return (int) SecretHash.addWord(0, key);
     }
 

@@ -32,6 +32,9 @@ public final class UpdateQueue {
     /** A run is a sequence of updates of one table. The last element ends the last run. */
     private final int[] runStarts = new int[CAPACITY + 1];
 
+    /** By update, the hash of its key. One without a key has 0, whose slot stays in the core's cache. */
+    private final int[] keyHashes = new int[CAPACITY];
+
     private RouteTable[] tables = new RouteTable[CAPACITY];
     private int batchCount;
     private int runCount;
@@ -71,6 +74,7 @@ public final class UpdateQueue {
                 && updates[lastAnnouncement].hasAttributes(entry.path, update);
         if (!entry.repeatsPath) {
             entry.loadCommunities(update);
+            keyHashes[size] = HashIndex.hashKey(entry.key);
             lastAnnouncement = size;
         }
         addEntry(table);
@@ -144,16 +148,17 @@ public final class UpdateQueue {
 
     /** Each loop is one level of dependent loads: the indexes, the records, and the newest route of each path. */
     private void prefetchRoutes() {
-        int sum = 0;
+        int sum = watcher.pipeline.prefetchFreeEvaluations(Math.max(0, size - watcher.knownKeyCount));
+        for (int run = 0; run < runCount; run++) {
+            sum += tables[run].paths.prefetchHashes(keyHashes, runStarts[run], runStarts[run + 1]);
+        }
         boolean hasTemplate = false;
         for (int run = 0, index = 0; run < runCount; run++) {
             for (RouteTable table = tables[run]; index < runStarts[run + 1]; index++) {
                 QueuedUpdate update = updates[index];
                 hasTemplate |= update.hasTemplate;
                 sum += table.routes.prefetchId(update.routeId);
-                if (update.hasKey()) {
-                    sum += table.paths.prefetchKey(update.key);
-                } else if (update.hasTemplate && !update.repeatsPath) {
+                if (update.hasTemplate && !update.repeatsPath) {
                     sum += table.routes.prefetchId(update.templateRouteId);
                 }
             }
@@ -203,6 +208,7 @@ public final class UpdateQueue {
 
     private void clear() {
         Arrays.fill(tables, 0, runCount, null);
+        Arrays.fill(keyHashes, 0, size, 0);
         if (++batchCount % BATCHES_PER_ARRAY == 0) {
             tables = new RouteTable[CAPACITY];
         }

@@ -112,9 +112,9 @@ final class WatchedPaths extends PathStore {
         return id != HashIndex.NO_ID && matchesPath(id, path) ? id : NO_PATH;
     }
 
-    /** See {@link HashIndex#prefetchKey}. */
-    int prefetchKey(long key) {
-        return idsByKey.prefetchKey(key);
+    /** See {@link HashIndex#prefetchHashes}. */
+    int prefetchHashes(int[] hashes, int start, int end) {
+        return idsByKey.prefetchHashes(hashes, start, end);
     }
 
     /** Returns the id that {@link #findPath} will probably return. */
