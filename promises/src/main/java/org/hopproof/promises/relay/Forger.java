@@ -17,7 +17,10 @@ final class Forger {
     private static final int DELTAS_FIELD = 2;
 
     private final Random random;
-    private final Map<String, byte[]> responsesByHostAndReplica = new HashMap<>();
+
+    /** The one response that each host gets during a replay, and the replica that it names. */
+    private final Map<String, Map.Entry<String, byte[]>> replaysByHost = new HashMap<>();
+
     private final List<byte[]> earlierDeltas = new ArrayList<>();
 
     Forger(Random random) {
@@ -32,18 +35,18 @@ final class Forger {
         } else if (method != READ_HEAD) {
             return response;
         }
-        String key = host + " " + HexFormat.of().formatHex(new Message(request).getBytes(REPLICA_FIELD));
+        String replica = HexFormat.of().formatHex(new Message(request).getBytes(REPLICA_FIELD));
         Message reply = new Message(response);
         Message page = new Message(reply.getBytes(BLOCKS_FIELD));
         byte[] deltas = page.getBytes(DELTAS_FIELD);
         if (lie == Lie.NONE) {
-            responsesByHostAndReplica.put(key, response);
+            replaysByHost.remove(host);
             if (deltas.length > 0) {
                 earlierDeltas.add(deltas);
             }
         }
         return switch (lie) {
-            case REPLAY -> responsesByHostAndReplica.getOrDefault(key, response);
+            case REPLAY -> replayResponse(host, replica, response, deltas.length > 0);
             case WITHHOLD -> reply.replaceBytes(BLOCKS_FIELD, new byte[0]);
             case FORK ->
                 deltas.length == 0 || earlierDeltas.isEmpty()
@@ -54,5 +57,14 @@ final class Forger {
                                         DELTAS_FIELD, earlierDeltas.get(random.nextInt(earlierDeltas.size()))));
             default -> response;
         };
+    }
+
+    /** A reply without blocks names the head that the host has, so only its age is false. */
+    private byte[] replayResponse(String host, String replica, byte[] response, boolean hasBlocks) {
+        if (!hasBlocks) {
+            replaysByHost.putIfAbsent(host, Map.entry(replica, response));
+        }
+        Map.Entry<String, byte[]> replay = replaysByHost.getOrDefault(host, Map.entry(replica, response));
+        return replay.getKey().equals(replica) ? replay.getValue() : new byte[0];
     }
 }

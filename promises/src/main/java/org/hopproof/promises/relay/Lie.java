@@ -6,7 +6,7 @@ enum Lie {
     DROP,
     /** By a random time, which can exceed the host's timeout. */
     DELAY,
-    /** Repeats the last true response to that host about the same replica. */
+    /** Repeats one true response to each host, and says that the other replicas gave none. */
     REPLAY,
     /** Keeps the replica's reply, and replaces the blocks by earlier ones. */
     FORK,
