@@ -18,7 +18,7 @@ the [manual](../docs/README.md) describes the present.
 - [sealed-answer-review](sealed-answer-review.md): A model's review of sealed answers.
 - [commitment-format-2](commitment-format-2.md): A tiered BLAKE3 tree with 378-byte answers: the format, its kernels and candidates, and the steps to wire it in.
 - [public-threshold](public-threshold.md): No provider is exempt from the budget. The exemption let one member list providers, and proved no leak. It **supersedes** that part of budget-ledger and bug-public-provider-at-standby.
-- [member-reports](member-reports.md): Reports of leaks between members, why a verifier names itself only to its neighbor, and why sending is off.
+- [member-reports](member-reports.md): Reports of leaks between members, why a verifier names itself only to its neighbor, and what keeps a report from testing a link.
 - [warm-restarts](warm-restarts.md): Saved links and mirror, lookup tokens, and the refresh after a restart.
 
 ## Provers and standbys

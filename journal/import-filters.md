@@ -109,5 +109,5 @@ on both versions: **a withdrawn route stayed in the kernel.**
 
 ## Next
 
-1. Refresh only FRR's sessions that have an affected route, without its delay timer (the last option above).
+1. Refresh only FRR's sessions that have an affected route, without its delay timer (the last option above). By FRR's source, each load restarts that timer, so a filter that changes more than once a second would postpone the refresh; this was not tried.
 2. Run the four vendors' formats, and ARouteServer, for real.
