@@ -63,10 +63,33 @@ At 94,000/s the hosts' machines were 51% idle and the relays' 47%. Half of the h
 
 **Wrong guesses.** We had suspected the relays' polls and their hand-offs between threads. Most of the way from 46 ms had gone before this trace, with the wait for each ready socket ([pacing](pacing.md)) and perhaps with the smaller mesh; 0.4.0 did not run on these machines.
 
+## With the relays' full load
+
+A third set: 48 hosts and 8 relays, so that a relay too has its load of the 500 machines. Commit 0b555f32, whose polls are up to 8 ms apart from a busy share of 15% on. The earlier tables had 4 ms from 25%.
+Cells are the median in ms and the share in time.
+
+| | As shipped | The interval rises with the square of the share |
+|---|---|---|
+| Live only, 34,000/s (300,000/s on 500) | 16.8; 100% | 15.7; 100%. First traffic: 17.5; 99.999% |
+| Live only, 112,000/s (1,000,000/s on 500) | 23.3, 22.9; 99.979%, 100% | 24.2, 24.2, 21.9; 99.982%, 100%, 100% |
+| Live only, 336,000/s | **13.1%** | **4.7%** |
+| Stripped, 112,000/s | 7.6; 100% | 7.3, 7.0; 100% |
+| Stripped, 560,000/s | 11.2; 100% | 9.7; 100% |
+
+The square gained at most 1.5 ms for 7 to 20% more CPU time at the relays, so it lost. The stripped phases proved every leak and exhausted no budget; 15 to 19% of their questions were live.
+
+**The median of 15 ms is missed at this load.** What stands in the way is the relays' packets: their machines spend 40% of their time in the kernel, more than one core, and the trace puts nine tenths of a round on the links.
+A mesh of 70 relays forms smaller batches than one of 8, and did not run.
+
+**Past the relays' capacity, live questions collapse.** At 336,000/s the relays' machines were 79 to 83% busy. In the better phase the hosts sent 1,970,000 questions for 1,290,000 answers, retries added 38% at the provers, and the routers changed hosts 187 times, each time to a cold cache.
+That client has since been changed. We suspected the admission window, which assumes 100,000 questions a second for each event loop whenever the delay falls below 60 ms. Keeping that assumption off until the backlog has ended
+showed no clear gain in `bench relay-overload --condition live-only --networks 4000 --hosts 6 --relays 2 --relay-mbits 120 --routers 30` at 45,000/s: 63.7% and 49.9% in time against 34.9% and 54.0%, alternating. It was dropped, and the cause is open.
+Lookups have grants from their relays; live questions have none.
+
 ## Between continents
 
 `bench --five-continents --condition live-only` now prints the limit for the routes that it sent: a verifier that asks only the right ends, at once, and keeps their answers, where only the round trips take time.
-The second set of machines, with 0.1% loss between the sites:
+The second set of machines, with polls up to 4 ms apart and 0.1% loss between the sites:
 
 | | Limit | First result in 200 ms | Gap | Counting verdicts pushed within 200 ms |
 |---|---|---|---|---|
@@ -90,3 +113,18 @@ verifier's deadline of 185 ms, and those take 15 to 18 ms at the median even wit
 
 No frame holds over 3.3%, and the prover builds no proof for a question with a token, so nothing here was changed. What remains is in the formats: a reply is padded to the longest proof, nearly twice a mean one,
 and a host's first question to another costs a key agreement of about 200 µs at each end.
+
+### 5,000,000 questions in 2 s
+
+`bench question-flood --condition live-only --variant hot-network,all-links --rate 2500000,2500000 --duration 2` on 32 cores, 0.4.0 alternating with d2be263e, three labs each. The VM waited 39, 28 and 24 s for its cores under 0.4.0, and 28, 4 and 13 s under the new build, which favors that.
+
+| In time | 0.4.0 | d2be263e |
+|---|---|---|
+| `hot-network`, the first traffic | 70.9, 36.6, 43.8% | 50.2, 71.1, 72.9% |
+| `hot-network` again | 83.2, 81.4, 71.1% | 71.0, 84.6, 86.4% |
+| Its answers, of 5,000,000 | 4.41, 4.32, 4.19 million | 4.03, 4.45, 4.52 million |
+| `all-links` (4,270,000 questions), the worse phase | 99.1, 84.8, 76.8% | 96.9, 99.99, 100% |
+| Its µs a question | 13.4 to 15.2 | 11.8 to 13.4 |
+
+**The goal is missed for one hot network.** Every question that was sent was answered, and the others were never asked, since their updates were refused. Half of the questions go to one of the hosts, which also verifies its share of the updates.
+The hosts' loops computed for 75 to 81% of the time on average; the hot host was not measured apart.
