@@ -16,6 +16,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.hopproof.core.crypto.VectorSupport;
 import org.hopproof.core.policy.Policy;
 import org.hopproof.lab.bench.WorkerProcesses;
 import org.hopproof.lab.bench.federation.Figures.Sum;
@@ -126,6 +127,7 @@ public final class LightHostWorker {
     }
 
     public static void main(String[] arguments) {
+        VectorSupport.startWarmUp();
         WorkerProcesses.serveRequests(
                 arguments[0], Assignment.class, Request.class, assignment -> new LightHostWorker(assignment)::runStep);
     }
