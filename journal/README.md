@@ -48,6 +48,7 @@ the [manual](../docs/README.md) describes the present.
 - [log-resume](log-resume.md): 4 of 5 replicas continue after raising their terms; hosts return to their first replica.
 - [earlier-releases](earlier-releases.md): Why daemons no longer talk to earlier ones, how they refuse them, and the feature level.
 - [head-reads](head-reads.md): Read keys against a TLS tunnel, the simulation, four reconnection storms, and snapshots off the Raft thread.
+- [federation-bench](federation-bench.md): 100,000 separate hosts: light hosts, the collapse of replicas in a general start, and the sizing.
 
 ## Relays and transport
 

@@ -97,11 +97,8 @@ first flush after that appends the entries since the snapshot and renames it.
 
 ## Next
 
-0. Repeat `bench log-hosts --hosts 100000` with the hosts on other machines, all cold, and find why the oldest sync was 19 to 22 s. Run `bench log-load`.
-1. **A general restart still costs hosts × hosts bytes.** Each host publishes a new message key, which every host then receives: about 90 bytes × 100,000 each, from the relays. The limit on all members' commands spreads that
-   over about a minute at 100 relays. `bench log-hosts` publishes no routes, and should.
-2. **A host that is not yet bound, or has no route, gets its snapshot from a replica.** A federation whose members all join on one day still pays that. Relays could accept a member's grant.
-3. The benchmark starts at most 256 hosts of a process at once, so the back-off in a true general start is tested only as arithmetic. That needs many machines.
-4. A relay could keep the sealed keys, which never change. Hosts' restarts would then cost the replicas none.
-5. The independent promise check has no lying relay; the simulation has.
-6. Anyone can hold a relay's 4,096 unauthorized log connections for 20 s each, as at a replica. Its hosts then use their other relay.
+[federation-bench.md](federation-bench.md) continues this with complete provers, unbound hosts and routes.
+
+1. A relay could keep the sealed keys, which never change. Hosts' restarts would then cost the replicas none.
+2. The independent promise check has no lying relay; the simulation has.
+3. Anyone can hold a relay's 4,096 unauthorized log connections for 20 s each, as at a replica. Its hosts then use their other relay.
