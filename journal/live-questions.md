@@ -82,7 +82,7 @@ The square gained at most 1.5 ms for 7 to 20% more CPU time at the relays, so it
 A mesh of 70 relays forms smaller batches than one of 8, and did not run.
 
 **Past the relays' capacity, live questions collapse.** At 336,000/s the relays' machines were 79 to 83% busy. In the better phase the hosts sent 1,970,000 questions for 1,290,000 answers, retries added 38% at the provers, and the routers changed hosts 187 times, each time to a cold cache.
-That client has since been changed. We suspected the admission window, which assumes 100,000 questions a second for each event loop whenever the delay falls below 60 ms. Keeping that assumption off until the backlog has ended
+That build's client made an overload worse by such moves, which 72ddf23a limits. We also suspected the admission window, which assumes 100,000 questions a second for each event loop whenever the delay falls below 60 ms. Keeping that assumption off until the backlog has ended
 showed no clear gain in `bench relay-overload --condition live-only --networks 4000 --hosts 6 --relays 2 --relay-mbits 120 --routers 30` at 45,000/s: 63.7% and 49.9% in time against 34.9% and 54.0%, alternating. It was dropped, and the cause is open.
 Lookups have grants from their relays; live questions have none.
 
@@ -126,5 +126,5 @@ and a host's first question to another costs a key agreement of about 200 µs at
 | `all-links` (4,270,000 questions), the worse phase | 99.1, 84.8, 76.8% | 96.9, 99.99, 100% |
 | Its µs a question | 13.4 to 15.2 | 11.8 to 13.4 |
 
-**The goal is missed for one hot network.** Every question that was sent was answered, and the others were never asked, since their updates were refused. Half of the questions go to one of the hosts, which also verifies its share of the updates.
+**The goal is missed for one hot network.** Every question that was sent was answered, and the others were never asked, since their updates were refused or had timed out. Half of the questions go to one of the hosts, which also verifies its share of the updates.
 The hosts' loops computed for 75 to 81% of the time on average; the hot host was not measured apart.
