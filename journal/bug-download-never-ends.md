@@ -8,3 +8,4 @@ The download had then requested everything and awaited nothing, so no deadline a
 **Fix.** An incomplete download with nothing to request or await fails, and its fetch chooses a source again.
 
 **Test.** `BundleReplicatorTest.downloadWhoseChunksArriveOutOfOrderIsRepeated`, which did not end in 300 s of virtual time before.
+Five further starts with the stopped relays were all complete.

@@ -83,16 +83,30 @@ Single runs of the six hosts, at 25,000/s and 85,000/s, show each later change. 
 | 1.5 shares, but no more than the bytes in flight and the unused window | 10,136; 12,059 | 4%; 6% |
 | That with 1.25 shares, which is kept | 11,549; 12,090 | 1%; 5% |
 
+## With format 2 and polls of up to 8 ms
+
+Commit e7bac593 on 32 cores: `bench relay-overload --networks 8000 --hosts 48 --relay-mbits 100 --variant announce --duration 3 --jvm-option=-XX:TieredStopAtLevel=1`, seeds 1 to 3. No verdict was wrong, and none `unreachable`.
+The virtual CPUs waited 924, 139 and 4 s for their host, so the first run measures the machine.
+
+| Offered, updates/s | 20,000 | 30,000 | 36,000 | 108,000 | 360,000 |
+|---|---|---|---|---|---|
+| In time | 19,403; all; all | 16,266; 28,210; 29,215 | 15,350; 28,508; 28,688 | 11,499; 27,994; 28,711 | 28,595; 31,774; 32,420 |
+| Quiet hosts, % of 2,400 updates | 97.3; 100; 100 | 93.6; **99.3; 99.8** | 97.8; 100; 100 | 94.5; 100; 100 | 100; 100; 100 |
+
+In the last two runs the capacity is about 29,000/s. At 3.7 times that, 98% of it is in time (goal 90%), at 12 times all of it (70%), and the quiet hosts lose nothing.
+**They miss 99.9% just at the capacity,** with 17 and 5 timeouts; the cause was not traced. It is the first rate that congests the relays, whose window then still has to shrink from its initial size.
+Provers got 0.01 to 0.05% of the questions, also below the capacity; these runs did not show which.
+
 ## Limits
 
 - A host's window is at least 4 on each link. With 1,000 links on relays of 60,000 results/s that alone queues 67 ms, and about 65% are in time. With relays of 180,000/s it was about 82%.
 - Live replies and bundles are outside the window. A flood of live questions is still limited only by the verifiers.
 - A host can gain up to five shares by delaying its receipts while the relay is idle.
 - Near the capacity only 90 to 93% are in time. The cause was not traced.
-- A cold burst that needs 82 of the 90 ms has 0.5% more late lookups than with one FIFO queue, because equal shares serve later lookups before its rest. It is a known issue with the old bound.
+- A cold burst that needs 82 of the 90 ms has 0.5% more late lookups than with one FIFO queue, because equal shares serve later lookups before its rest. It is a known issue with the old bound. Serving the oldest lookup of all hosts first would end it, and would put quiet hosts behind a flood again.
 
 ## Next
 
 The window's effect on many machines is not measured by itself, nor is the cost of receipts and of the lock that each frame takes.
-The cost of a lookup is unchanged: the flat index at the relay, answers opened in the receive buffer, and the write interval of 4 ms were not begun.
+[answer-index.md](answer-index.md) has the cost of a lookup.
 A lookup's prefix length fits beside its epoch; `LinkWindow` already charges bytes, and converts them to lookups by the link's mean result.

@@ -15,7 +15,7 @@ Commit 5dbfc3a6, `mass-reset` for 4 s, on the same machines.
 | Two loops | 239, 309, 338 | 3.8, 3.1, 3.2 | 45, 39 | 45, 14, 12 |
 
 **All three guesses were wrong, so the default stays.** A second loop only waits longer for a core. The writes are not small: one loop made about 2,500 gathering writes a second, of 55 KB each.
-The machine is the limit. A relay sent 1.0 to 1.2 Gbit/s in packets of 1,360 bytes, and for that the tunnel took 0.7 cores, the loop 0.75 and the hypervisor 0.35. A sixth of the loop's time went into sending, half of that into cutting and passing on the packets.
+The machine is the limit. A relay sent up to 1.2 Gbit/s in packets of 1,440 bytes, and for that the tunnel took 0.7 cores, the loop 0.75 and the hypervisor 0.35. In a profile of two loops, a sixth of their time went into `writev`, two thirds of that into cutting and passing on the packets.
 
 That is 310,000 answers a second from each relay. Why format 1 carried as many updates in an earlier cluster is not known; the runs were not on the same machines.
 
@@ -44,7 +44,7 @@ The first lost twice as much time to the hypervisor, so this shows no loss eithe
 So a fill costs about 2 ms of a slow core for each bundle, and no one part is large. Checking signatures on other threads would not help a machine without an idle core, and was not built.
 The bundle thread now takes its frames in batches, so that their replies share writes.
 
-**The tail was two bugs.** One relay then sat idle for 25 s without its last 20 bundles. With two of eight relays stopped for 95% of the time, one machine showed [lost announcements](bug-announcement-lost-at-slow-relay.md)
+**The tail led to two bugs.** One relay then sat idle for 20 s without its last 20 bundles. With two of eight relays stopped for 95% of the time, one machine showed [lost announcements](bug-announcement-lost-at-slow-relay.md)
 and [a download that never ended](bug-download-never-ends.md). Such a relay also blames its sources for its own stalls, hundreds of times in a fill, and suspends them; it recovered from that in every run.
 
 The second cluster had no such tail with or without the batches and the first fix, so **it shows no gain:** half of the relays were ready 2 s after the hosts, and the last after 14 s with them and 12 s without.
