@@ -46,7 +46,6 @@ public final class WarmUp implements AutoCloseable {
 
     private static final long STEP_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
     private static final int STEPS_PER_ROUND = (int) (ROUND_NANOS / STEP_NANOS);
-    private static final int STEPS_PER_EVICTION = IS_SMALL_MACHINE ? 5 : 1;
 
     /** The compiler's time in a round below which it is idle. On a small machine it includes the waits for a core. */
     private static final long IDLE_COMPILATION_MILLIS =
@@ -220,9 +219,7 @@ public final class WarmUp implements AutoCloseable {
             if (!waitForStep()) {
                 return false;
             }
-            if (step % STEPS_PER_EVICTION == 0) {
-                host.getNodes().forEach(Node::evictAnswers);
-            }
+            host.getNodes().forEach(Node::evictAnswers);
             load.setPattern(
                     step >= STEPS_PER_ROUND / 2 && step < STEPS_PER_ROUND
                             ? WarmUpLoad.Pattern.SINGLE_UPDATES

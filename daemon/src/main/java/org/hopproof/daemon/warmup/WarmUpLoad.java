@@ -119,7 +119,11 @@ final class WarmUpLoad implements AutoCloseable {
         for (int count = 0; count < updateCount && !sessions.isEmpty(); count++) {
             update.clear();
             int verifier = WarmUpTopology.drawRoute(random, update);
-            tokens.attachTokens(random, verifier, update);
+            if (pattern == Pattern.SINGLE_UPDATES) {
+                tokens.attachTokensForLiveQuestions(random, verifier, update);
+            } else {
+                tokens.attachTokens(random, verifier, update);
+            }
             StreamSession session = sessions.get(verifier - 1);
             int operation = random.nextInt(16);
             if (operation == 0) {

@@ -9,6 +9,9 @@ import org.hopproof.prover.store.Provisioning.ProvisionedNetwork;
 
 /** The link tokens of the warm-up's networks. Immutable. */
 final class WarmUpTokens {
+    /** Variant 0 has no token, and the others below this one have only first halves. */
+    private static final int FIRST_SEALED_VARIANT = 9;
+
     /** Indexed by a network's ASN minus 1, then by its neighbor's ASN. */
     private final long[][] firstHalves = new long[WarmUpTopology.MEMBER_COUNT][];
 
@@ -25,14 +28,22 @@ final class WarmUpTokens {
 
     /** Most routes get both halves of each token. The others get the first half or nothing, and cause live questions. */
     void attachTokens(SplittableRandom random, int verifier, Update update) {
-        int variant = random.nextInt(WarmUp.IS_SMALL_MACHINE ? 128 : 32);
+        attachVariant(random.nextInt(WarmUp.IS_SMALL_MACHINE ? 128 : 32), verifier, update);
+    }
+
+    /** As {@link #attachTokens}, but half of the routes cause live questions. */
+    void attachTokensForLiveQuestions(SplittableRandom random, int verifier, Update update) {
+        attachVariant(random.nextInt(2 * FIRST_SEALED_VARIANT), verifier, update);
+    }
+
+    private void attachVariant(int variant, int verifier, Update update) {
         for (int index = 0; variant > 0 && index < update.pathLength; index++) {
             int sender = update.path[index];
             int receiver = index == 0 ? verifier : update.path[index - 1];
             if (sender != receiver && sender >= 1 && sender <= firstHalves.length) {
                 LinkTokens.attachToken(update, sender, LinkTokens.EXPORT_MARKER, firstHalves[sender - 1][receiver]);
                 LinkTokens.attachToken(update, receiver, LinkTokens.IMPORT_MARKER, firstHalves[receiver - 1][sender]);
-                if (variant > 8) {
+                if (variant >= FIRST_SEALED_VARIANT) {
                     LinkTokens.attachToken(
                             update, sender, LinkTokens.EXPORT_SECOND_MARKER, secondHalves[sender - 1][receiver]);
                     LinkTokens.attachToken(
