@@ -1,5 +1,6 @@
 package org.hopproof.router.session;
 
+import io.netty.channel.ServerChannelRecvByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
 import io.netty.channel.epoll.Epoll;
@@ -23,6 +24,9 @@ import org.slf4j.Logger;
  * addresses and that access while the unaffected connections continue. Thread-safe, but not to be called on an event loop.
  */
 public final class RouterSockets implements AutoCloseable {
+    /** With thousands of busy sessions a poll takes 100 ms, and at Netty's default the last router would wait for 20 s. */
+    private static final int MAX_ACCEPTS_PER_POLL = 256;
+
     private record Server(Address configuredAddress, Channel channel) {}
 
     private final String protocol;
@@ -51,7 +55,7 @@ public final class RouterSockets implements AutoCloseable {
         servers.forEach(server -> missingAddresses.remove(server.configuredAddress));
         for (Address address : missingAddresses) {
             // The keys precede the bind, or a connection without one could be accepted in between.
-            Channel channel = Transport.listen(eventLoop, address, this::setPasswords, this::admitConnection);
+            Channel channel = Transport.listen(eventLoop, address, this::configureServer, this::admitConnection);
             servers.add(new Server(address, channel));
         }
     }
@@ -86,6 +90,11 @@ public final class RouterSockets implements AutoCloseable {
         if (!Epoll.isAvailable() && !checked.encodePasswords().isEmpty()) {
             throw new IOException("passwords: TCP-MD5 requires Linux with epoll", Epoll.unavailabilityCause());
         }
+    }
+
+    private void configureServer(Channel server) {
+        server.config().setRecvByteBufAllocator(new ServerChannelRecvByteBufAllocator().maxMessagesPerRead(MAX_ACCEPTS_PER_POLL));
+        setPasswords(server);
     }
 
     private void setPasswords(Channel server) {

@@ -284,15 +284,14 @@ public final class LargeRouterBench {
                     awaited.stream().map(Session::feed).toList(),
                     others.stream().map(Session::feed).toList());
             long[] expectedCounts = new long[RouteVerdict.MALFORMED];
-            for (Session session :
-                    Stream.concat(awaited.stream(), others.stream()).toList()) {
+            for (Session session : Stream.concat(awaited.stream(), others.stream()).toList()) {
                 int endIndex = session.feed.startIndex + SessionSender.countWrittenRoutes(session.feed);
                 for (int index = session.feed.startIndex; index < endIndex; index++) {
                     expectedCounts[session.table.verdicts[index]]++;
                 }
             }
             long routeCount = LongStream.of(expectedCounts).sum();
-            long endNanos = waitForVerdicts(awaited, BmpTransfer.sumCounts(before) + routeCount);
+            long endNanos = waitForVerdicts(BmpTransfer.sumCounts(before) + routeCount);
             ResourceUsage usage = meter.stop(endNanos - startNanos);
             VerifierStatistics after = readCounts();
             long leakCount = after.provenLeaks() - before.provenLeaks();
@@ -313,10 +312,10 @@ public final class LargeRouterBench {
         }
 
         /** Returns when the node had {@code verdictCount} verdicts and had returned its last route, once it is quiet. */
-        private long waitForVerdicts(List<Session> sessions, long verdictCount) throws IOException {
+        private long waitForVerdicts(long verdictCount) throws IOException {
             long decidedNanos = Polling.waitForValue("the verdicts", Transfer.TIMEOUT, STATUS_INTERVAL, () -> {
                 if (isBgp()) {
-                    sender.sendKeepalives(sessions.stream().map(Session::feed).toList());
+                    sender.sendKeepalives();
                 }
                 sender.discardInput();
                 return BmpTransfer.sumCounts(readCounts()) >= verdictCount

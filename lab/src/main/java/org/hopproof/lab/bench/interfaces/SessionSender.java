@@ -1,5 +1,8 @@
 package org.hopproof.lab.bench.interfaces;
 
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.StandardSocketOptions;
@@ -68,6 +71,7 @@ final class SessionSender implements AutoCloseable {
 
     private final Selector selector = Selector.open();
     private final List<SocketChannel> channels = new ArrayList<>();
+    private final Map<SocketChannel, Feed> lastFeeds = new HashMap<>();
     private final ByteBuffer discarded = ByteBuffer.allocateDirect(1 << 18);
     private long lastReadNanos;
 
@@ -87,6 +91,7 @@ final class SessionSender implements AutoCloseable {
     long sendFeeds(List<Feed> awaited, List<Feed> others) throws IOException {
         List<Feed> feeds = new ArrayList<>(awaited);
         feeds.addAll(others);
+        feeds.forEach(feed -> lastFeeds.put(feed.channel, feed));
         long startNanos = System.nanoTime();
         for (int position = 0; position < feeds.size(); position++) {
             feeds.get(position).startNanos = startNanos;
@@ -105,12 +110,13 @@ final class SessionSender implements AutoCloseable {
         return startNanos;
     }
 
-    /** Writes a BGP KEEPALIVE to each of the complete {@code feeds} whose last write is long ago. */
-    void sendKeepalives(List<Feed> feeds) throws IOException {
+    /** Writes a BGP KEEPALIVE to each session whose last write is long ago, and has ended a message. */
+    void sendKeepalives() throws IOException {
         ByteWriter message = new ByteWriter();
         MessageHeader.finishMessage(message, MessageHeader.startMessage(message, MessageHeader.KEEPALIVE));
-        for (Feed feed : feeds) {
-            if (System.nanoTime() - feed.nextWriteNanos > KEEPALIVE_NANOS) {
+        for (Feed feed : lastFeeds.values()) {
+            if (System.nanoTime() - feed.nextWriteNanos > KEEPALIVE_NANOS
+                    && Arrays.binarySearch(feed.table.endOffsets(), feed.offset) >= 0) {
                 feed.nextWriteNanos = System.nanoTime();
                 // A full socket takes none of it, and has input for the node anyway.
                 feed.channel.write(ByteBuffer.wrap(message.copyBytes()));
