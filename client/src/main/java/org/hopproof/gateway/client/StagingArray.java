@@ -10,15 +10,22 @@ import org.hopproof.core.crypto.Sha256;
  */
 final class StagingArray {
     private static final int INITIAL_LENGTH = 1024;
-    private static final FastThreadLocal<byte[]> ARRAY = new FastThreadLocal<>();
+
+    /** A null, which only a new thread would see, would discard the compiled code of every codec. */
+    private static final FastThreadLocal<byte[]> ARRAY = new FastThreadLocal<>() {
+        @Override
+        protected byte[] initialValue() {
+            return new byte[INITIAL_LENGTH];
+        }
+    };
 
     private StagingArray() {}
 
     /** Returns an array of at least {@code length} bytes, which is valid until this thread's next call. */
     static byte[] getArray(int length) {
         byte[] array = ARRAY.get();
-        if (array == null || array.length < length) {
-            array = new byte[Math.max(length, INITIAL_LENGTH)];
+        if (array.length < length) {
+            array = new byte[length];
             ARRAY.set(array);
         }
         return array;

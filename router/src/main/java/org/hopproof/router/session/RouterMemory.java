@@ -8,7 +8,7 @@ public final class RouterMemory {
     private static final double HEAP_SHARE = 0.5;
 
     /** The bound on the attributes, which are outside the heap, as a multiple of {@link #limitBytes}. */
-    private static final double ATTRIBUTE_SHARE = 1.1;
+    private static final double ATTRIBUTE_SHARE = 1.0;
 
     /** The bound on all {@link RefusedRoutes}, as a share of {@link #limitBytes} and in addition to it. */
     private static final double REFUSED_ROUTE_SHARE = 0.0625;

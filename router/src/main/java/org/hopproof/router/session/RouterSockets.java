@@ -1,8 +1,8 @@
 package org.hopproof.router.session;
 
-import io.netty.channel.ServerChannelRecvByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
+import io.netty.channel.ServerChannelRecvByteBufAllocator;
 import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.channel.group.ChannelGroup;
@@ -93,7 +93,9 @@ public final class RouterSockets implements AutoCloseable {
     }
 
     private void configureServer(Channel server) {
-        server.config().setRecvByteBufAllocator(new ServerChannelRecvByteBufAllocator().maxMessagesPerRead(MAX_ACCEPTS_PER_POLL));
+        server.config()
+                .setRecvByteBufAllocator(
+                        new ServerChannelRecvByteBufAllocator().maxMessagesPerRead(MAX_ACCEPTS_PER_POLL));
         setPasswords(server);
     }
 

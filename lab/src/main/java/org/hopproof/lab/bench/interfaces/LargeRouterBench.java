@@ -284,7 +284,8 @@ public final class LargeRouterBench {
                     awaited.stream().map(Session::feed).toList(),
                     others.stream().map(Session::feed).toList());
             long[] expectedCounts = new long[RouteVerdict.MALFORMED];
-            for (Session session : Stream.concat(awaited.stream(), others.stream()).toList()) {
+            for (Session session :
+                    Stream.concat(awaited.stream(), others.stream()).toList()) {
                 int endIndex = session.feed.startIndex + SessionSender.countWrittenRoutes(session.feed);
                 for (int index = session.feed.startIndex; index < endIndex; index++) {
                     expectedCounts[session.table.verdicts[index]]++;
