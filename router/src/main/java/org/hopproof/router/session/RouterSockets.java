@@ -24,7 +24,7 @@ import org.slf4j.Logger;
  * addresses and that access while the unaffected connections continue. Thread-safe, but not to be called on an event loop.
  */
 public final class RouterSockets implements AutoCloseable {
-    /** With thousands of busy sessions a poll takes 100 ms, and at Netty's default the last router would wait for 20 s. */
+    /** Netty accepts one connection in a poll, so 3,000 routers that send at once would need 30 s to connect. */
     private static final int MAX_ACCEPTS_PER_POLL = 256;
 
     private record Server(Address configuredAddress, Channel channel) {}
@@ -94,8 +94,9 @@ public final class RouterSockets implements AutoCloseable {
 
     private void configureServer(Channel server) {
         server.config()
-                .setRecvByteBufAllocator(
-                        new ServerChannelRecvByteBufAllocator().maxMessagesPerRead(MAX_ACCEPTS_PER_POLL));
+                .setRecvByteBufAllocator(new ServerChannelRecvByteBufAllocator()
+                        .respectMaybeMoreData(false)
+                        .maxMessagesPerRead(MAX_ACCEPTS_PER_POLL));
         setPasswords(server);
     }
 
