@@ -62,7 +62,24 @@ final class WarmUpTopology {
     static int drawRoute(SplittableRandom random, Update update) {
         int verifier = 1 + random.nextInt(MEMBER_COUNT);
         drawRoute(random, verifier, ROUTES_PER_LEAK, update);
-        return verifier;
+        boolean isAccusing = !WarmUp.IS_SMALL_MACHINE && random.nextInt(ROUTES_PER_LEAK) == 0;
+        return isAccusing ? drawNeighborLeak(random, update) : verifier;
+    }
+
+    /**
+     * Replaces the path of {@code update} by one that a stub leaks from one provider to the other, and returns the latter. Only
+     * such a leak makes a host send notices, the first of which would discard the compiled code for messages.
+     */
+    private static int drawNeighborLeak(SplittableRandom random, Update update) {
+        int stub = FIRST_STUB + random.nextInt(MEMBER_COUNT - FIRST_STUB + 1);
+        int choice = random.nextInt(2);
+        update.role = Role.CUSTOMER;
+        update.neighborAsn = 0;
+        update.pathLength = 0;
+        update.addAsn(stub);
+        update.addAsn(getProvider(stub, 1 - choice));
+        climbToCore(random, getProvider(stub, 1 - choice), update);
+        return getProvider(stub, choice);
     }
 
     static void drawRoute(SplittableRandom random, int verifier, int routesPerLeak, Update update) {
