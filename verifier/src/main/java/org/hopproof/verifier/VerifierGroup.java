@@ -60,7 +60,8 @@ public final class VerifierGroup {
             SealedAnswerSource.Factory sealedFactory,
             Supplier<LogView> viewSupplier,
             Clock clock) {
-        this.eventLoops = List.copyOf(eventLoops);
+        // List.copyOf has another class for the two loops of the warm-up, which would discard the compiled callers.
+        this.eventLoops = new ArrayList<>(eventLoops);
         this.viewSupplier = viewSupplier;
         this.clock = clock;
         if (eventLoops.size() > Pipeline.MAX_LOOP_COUNT) {

@@ -203,7 +203,7 @@ public final class Blake3Lanes {
         LONG.set(bytes, next, (long) LONG.get(bytes, next) ^ getOutputLong(lane, firstWord + 2));
     }
 
-    /** Unrolled, because without uncommon traps the range checks of a short loop cost more than its body. */
+    /** Unrolled, because the compiler unrolls no loop, and a short one costs more than its body. */
     private void transposeHash(byte[] bytes, int offset, int[] words, int index) {
         writeWordPair((long) LONG.get(bytes, offset), words, index);
         writeWordPair((long) LONG.get(bytes, offset + Long.BYTES), words, index + 2 * laneCount);

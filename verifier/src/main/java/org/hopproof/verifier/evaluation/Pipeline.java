@@ -38,8 +38,8 @@ import org.slf4j.LoggerFactory;
  *
  * A load that misses the core's caches takes about 200 ns, and a core overlaps about 16 that are independent. So a stage
  * begins with one short loop over its batch for each level of dependent loads. Java has no prefetch instruction: a prefetch
- * is a load whose value is added to a field. Otherwise the stages are bound by their
- * instructions. See journal/verifier-instructions.md.
+ * is a load whose value is added to a field. Otherwise the stages are bound by
+ * their instructions. See journal/verifier-instructions.md.
  */
 /** Takes the paths of one event loop to their results. Confined to that loop. */
 public final class Pipeline implements Waiters {
