@@ -50,14 +50,15 @@ final class RepeatBudget {
         }
     }
 
-    boolean takeRepetition(int tick) {
+    boolean takeRepetition(int tick, boolean ignoresSuspension) {
         advanceTo(tick);
-        int cost = isSuspended() ? PROBE_COST : 1;
+        boolean isProbe = isSuspended() && !ignoresSuspension;
+        int cost = isProbe ? PROBE_COST : 1;
         if (tokenCount >= cost) {
             tokenCount -= cost;
             return true;
         }
-        boolean isInBurst = !isSuspended() && burstCount + 1 <= 2 * recentCount;
+        boolean isInBurst = !isProbe && burstCount + 1 <= 2 * recentCount;
         burstCount += isInBurst ? 1 : 0;
         return isInBurst;
     }

@@ -58,6 +58,7 @@ final class Repeater {
     private static final int WIN_SCORE = RepeatBudget.REQUESTS_PER_REPETITION;
 
     private static final int SWITCH_SCORE = 4 * WIN_SCORE;
+    private static final int OVERDUE_PER_ANSWER = 4;
     private static final int MAX_SCANNED_SLOTS = 16_384;
 
     /** The moves in a tick after a request of this session was overdue or refused. */
@@ -86,6 +87,11 @@ final class Repeater {
 
     private int preferredHost;
     private int switchScore;
+
+    /** The preferred host's overdue requests and its answers. Both halve with each tick. */
+    private double recentOverdueCount;
+
+    private double recentAnswerCount;
     private int scanSlot;
     private int scanLimit;
     private int remainingScanCount;
@@ -210,6 +216,7 @@ final class Repeater {
     private void switchHost(int host) {
         preferredHost = host;
         switchScore = 0;
+        recentOverdueCount = 0;
         scheduler.switchCount++;
     }
 
@@ -225,12 +232,19 @@ final class Repeater {
         int host = Integer.bitCount(request.sentMask) == 1 && getAgeTicks(request) < DEADLINE_TICKS
                 ? findOtherHost(request.sentMask)
                 : NONE;
-        if (host == NONE || hosts[host].getState() != HostState.SERVING || !budget.takeRepetition(scheduler.tick)) {
+        if (host == NONE
+                || hosts[host].getState() != HostState.SERVING
+                || !budget.takeRepetition(scheduler.tick, isStalled())) {
             return NONE;
         }
         scheduler.repetitionCount++;
         request.repeatedTick = scheduler.tick;
         return host;
+    }
+
+    /** An overloaded host is late too, but still answers or refuses as many requests as it gets. */
+    private boolean isStalled() {
+        return recentOverdueCount >= 1 && recentOverdueCount > OVERDUE_PER_ANSWER * recentAnswerCount;
     }
 
     private int getAgeTicks(Request request) {
@@ -240,6 +254,8 @@ final class Repeater {
     /** Takes the result of {@code host} for the tag that it was given. */
     void handleResult(int host, long id, Result result) {
         Request request = requests.findRequest(id);
+        recentAnswerCount +=
+                host == preferredHost && (isConclusive(result) || result.reason == Reason.OVERLOADED) ? 1 : 0;
         if (request != null) {
             request.pendingMask &= ~(1 << host);
             request.watchingMask |= isWatched(result) ? 1 << host : 0;
@@ -340,7 +356,8 @@ final class Repeater {
         if (request.firstHost != preferredHost) {
             return;
         }
-        int change = !isRepeated ? (isPrompt ? -1 : 0) : isPrompt && host != preferredHost ? WIN_SCORE : -WIN_SCORE;
+        boolean isWin = host != preferredHost && (isPrompt || isStalled());
+        int change = !isRepeated ? (isPrompt ? -1 : 0) : isWin ? WIN_SCORE : -WIN_SCORE;
         switchScore = Math.max(0, Math.min(SWITCH_SCORE, switchScore + change));
         if (change > 0 && switchScore == SWITCH_SCORE && budget.takeSwitch(scheduler.tick)) {
             switchHost(host);
@@ -418,8 +435,11 @@ final class Repeater {
     }
 
     void advanceTick() {
+        recentOverdueCount /= 2;
+        recentAnswerCount /= 2;
         for (Request request; (request = recentRequests.pollRequest(scheduler.tick - OVERDUE_TICKS)) != null; ) {
             overdueRequests.addRequest(request);
+            recentOverdueCount += request.firstHost == preferredHost ? 1 : 0;
             isCongested = true;
             int host = takeRepetition(request);
             if (host != NONE) {
@@ -428,7 +448,7 @@ final class Repeater {
         }
         for (Request request; (request = overdueRequests.pollRequest(scheduler.tick - 2 * OVERDUE_TICKS)) != null; ) {
             twiceOverdueRequests.addRequest(request);
-            if (request.sentMask != 1 << request.firstHost) {
+            if (request.firstHost == preferredHost && request.sentMask != 1 << preferredHost && !isStalled()) {
                 budget.recordSlowRepetition();
             }
         }

@@ -204,6 +204,18 @@ class RepeaterTest implements FailoverListener {
     }
 
     @Test
+    void slowStandbyStillReplacesAPausedHost() {
+        startHosts(2);
+        hosts.get(1).delayMillis = 40;
+        runFor(500, 10);
+        hosts.get(0).isPaused = true;
+        runFor(600, 10);
+        runFor(3_000, 0);
+
+        assertThat(missCount).isZero();
+    }
+
+    @Test
     void pausedStandbyDelaysNoResultPastTheDeadline() {
         startHosts(2);
         hosts.get(0).reason = Reason.TIMEOUT;
