@@ -87,10 +87,12 @@ the [manual](../docs/README.md) describes the present.
 - [critical-path](critical-path.md): The gain of each optimization since the baseline.
 - [warm-up-rounds](warm-up-rounds.md): A host warms up on a private federation.
 - [jit-warm-up](jit-warm-up.md): The JIT options that keep compiled code valid.
+- [compiler-options](compiler-options.md): Traps without branch profiles save a tenth of all time; the collector is not the limit; what the first reset still compiles.
 - [small-node](small-node.md): The start and the memory of one network on 2 cores.
 - [steady-latency](steady-latency.md): Pauses and pacing under a light load, and one fast router.
 - [verifier-tables](verifier-tables.md): Overlapping the verifier's cache misses, stored results, 30 bytes a route, idle caches, and why 1.3 µs is out of reach so far.
 - [verifier-instructions](verifier-instructions.md): Deciding from the last answer halves the instructions of a cold update; why 1.3 µs is still out of reach.
+- [verifier-prefetches](verifier-prefetches.md): All of a host's 6.4 µs a question; prefetches that save 8% of the bookkeeping.
 - [host-overload](host-overload.md): Refusal before parsing, fair queues for sessions, and the stream's cost. It replaces the admission rules of overload.md.
 - [fixed-warm-up](fixed-warm-up.md): A warm-up that compiles the same methods on a slow machine.
 - [node-start](node-start.md): A warm-up of fixed size, and the JVM's cache.

@@ -1,5 +1,7 @@
 # JIT compilation in the first reset
 
+[compiler-options.md](compiler-options.md) replaces the trap limit of 0 that this chose.
+
 ## Problem
 
 The first complete version missed 300,000 updates/s (94.8% to 99.0% decided in time) while its hosts used 110 CPU seconds
