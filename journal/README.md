@@ -69,7 +69,8 @@ the [manual](../docs/README.md) describes the present.
 - [bytes-and-threads](bytes-and-threads.md): The cost of links, streams, the relay's lookup and the load generator; JVM options that failed.
 - [answer-index](answer-index.md): The relay's flat index, where bundles could lie, and why results stay inside TLS.
 - [relay-machines](relay-machines.md): What limits two relays on their own machines, and the fill of many.
-- [client-send-rate](client-send-rate.md): A flood of known paths, and the client's limit.
+- [client-send-rate](client-send-rate.md): A flood of known paths, and the client's window.
+- [repeated-updates](repeated-updates.md): The failover client, its budget, and its cost in an overload.
 
 ## The verifier
 

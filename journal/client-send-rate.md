@@ -43,3 +43,34 @@ Below capacity the whole host needed 1.9 µs a route at 300,000/s and 1.3 to 1.5
 1. The first refusals arrive 155 ms into the flood, and what has been sent by then takes another 0.3 to 1 s to refuse. Nothing is in time meanwhile.
 2. A part of a table is not as cheap as the whole. The benchmark spreads a higher rate over more sessions, each with its own paths, and the node then served about 550,000/s and not 1,000,000/s.
 3. Other clients, and route ids that do not ascend, get no protection.
+
+## A window in place of the rate
+
+`SendWindow` has replaced `SendRate`. The trigger is the same number of refusals, but acts at once and not at the end of a period. The session may then have unanswered what the node serves in 20 ms,
+less the period's refusals. That span grows to 60 ms while nothing is refused. Deferred routes are sent only while under 2,048 are unanswered.
+
+The objection in the table above was half right. A fixed span of 50 ms kept only 88% in the model, because the node queues 30 ms for such a session. Starting below that fixed it.
+
+`bench host-overload --hosts 2`, a host of 2 pinned cores, 8 reserved cores for the rest, beside a machine load of 150 to 300. One run each, no wrong verdict, no route lost. Rates are thousands a second.
+
+| Flood | Client | Networks, seconds | Most in time below the flood | Offered | In time | Small routers, % |
+|---|---|---|---|---|---|---|
+| Table | Rate | 3,000, 2 | 600 | 3,000 | 169 | 93.4 |
+| | Window | 3,000, 2 | 646 | 3,000 | 358 | 96.0 |
+| | Window | 2,000, 3 | 700 | 2,100 | 877 | 100 |
+| | Window | 3,000, 3 | 900 | 2,700 | **590** | 100 |
+| | | | | 6,000 | **128** | **80.4** |
+| Cold routers | Window | 3,000, 3 | 300 | 900 | 608 | 100 |
+| | | | | 2,500 | **15** | **82.2** |
+
+The third row did not find the peak, and had a profiler. In its timeline the first 400 ms had almost nothing in time, and the later ones 700,000 to 1,280,000/s. With 3,000 networks a cold router soon knows its links,
+which is why 900,000/s exceeds the lower rate. At 2,500,000/s the generator was up to 982 ms behind, so that row measures it too; the 100 sessions there each stay below the trigger.
+
+**The goals are missed: 66% at three times the peak (90%), and 14% at nearly seven times (70% at ten).**
+
+- **No client-independent design can reach them.** With a refusal that costs a share *r* of a verdict, a node at *k* times its capacity decides (1 − *kr*) ÷ (1 − *r*) of its peak. 90% at 3 needs *r* ≤ 0.05, and 70% at 10 needs *r* ≤ 0.03:
+  0.06 and 0.04 µs. Reading and decrypting an update take 0.45 µs ([host-overload.md](host-overload.md)). A node that stops reading keeps its rate, but then every update of that connection is late.
+- **The Java client learns of the flood 155 ms late,** and the node must refuse all that was sent by then. That loss grows with the flood. A window from the first update would avoid it, and would starve a session whose verdicts cross an ocean,
+  unless the node reports its queue. That is a change of the protocol.
+
+Below the capacity the whole host took 1.31 µs a route at 900,000/s and 1.40 to 1.55 at 700,000/s, against the goal of 1.5; at 200,000/s it took 2.4 to 2.6. The stream server was not changed.
