@@ -29,9 +29,7 @@ final class Forger {
 
     synchronized byte[] forgeResponse(Lie lie, String host, int method, byte[] request, byte[] response) {
         if (lie == Lie.ALTER && response.length > 0) {
-            byte[] altered = response.clone();
-            altered[random.nextInt(altered.length)] ^= (byte) (1 << random.nextInt(Byte.SIZE));
-            return altered;
+            return flipBit(response);
         } else if (method != READ_HEAD) {
             return response;
         }
@@ -51,12 +49,20 @@ final class Forger {
             case FORK ->
                 deltas.length == 0 || earlierDeltas.isEmpty()
                         ? response
-                        : reply.replaceBytes(
-                                BLOCKS_FIELD,
-                                page.replaceBytes(
-                                        DELTAS_FIELD, earlierDeltas.get(random.nextInt(earlierDeltas.size()))));
+                        : reply.replaceBytes(BLOCKS_FIELD, page.replaceBytes(DELTAS_FIELD, forgeDeltas(deltas)));
             default -> response;
         };
+    }
+
+    private byte[] flipBit(byte[] original) {
+        byte[] altered = original.clone();
+        altered[random.nextInt(altered.length)] ^= (byte) (1 << random.nextInt(Byte.SIZE));
+        return altered;
+    }
+
+    /** A bit that is flipped in a root leaves a well-formed block of another chain. */
+    private byte[] forgeDeltas(byte[] deltas) {
+        return random.nextBoolean() ? flipBit(deltas) : earlierDeltas.get(random.nextInt(earlierDeltas.size()));
     }
 
     /** A reply without blocks names the head that the host has, so only its age is false. */

@@ -8,7 +8,7 @@ enum Lie {
     DELAY,
     /** Repeats one true response to each host, and says that the other replicas gave none. */
     REPLAY,
-    /** Keeps the replica's reply, and replaces the blocks by earlier ones. */
+    /** Keeps the replica's reply, and replaces the blocks by earlier or altered ones. */
     FORK,
     /** Keeps the replica's reply, and omits the blocks. */
     WITHHOLD,
