@@ -74,3 +74,6 @@ which is why 900,000/s exceeds the lower rate. At 2,500,000/s the generator was 
   unless the node reports its queue. That is a change of the protocol.
 
 Below the capacity the whole host took 1.31 µs a route at 900,000/s and 1.40 to 1.55 at 700,000/s, against the goal of 1.5; at 200,000/s it took 2.4 to 2.6. The stream server was not changed.
+
+**One run lost routes.** On e7bac593, before the window, a cold flood of 1,300,000/s on a machine whose virtual CPUs waited 112 s left 127,587 of 2,592,150 refused routes without a verdict. Two further runs lost none, and no log was kept.
+The benchmark also counts as lost what the client refuses past 64 MiB unsent, which is not watched, and the routes of a closed connection. We did not find out whether it was either.
