@@ -44,3 +44,12 @@ A node of 2 reserved cores on a machine with a load average of 45 to 300, whose 
 - **Lower thresholds with less load** compiled more start-up code, and no more of what the table needed.
 - **Compilers at a lower priority** would leave the cores to the first table. They also leave them to the warm-up's load, which then runs longer in slow code.
 - **The stream's routes seemed to train the questions.** They asked about 8,000, under the threshold, and a table over the stream then had 55% of its routes refused. With 57,000 questions it had none.
+
+## Result
+
+On an idle machine a node was ready after 9.4 to 9.7 s on 2 cores, and after 6.2 s on 4; the [performance page](../docs/reference/performance.md#a-small-node) has the tables.
+
+`bench mass-reset --networks 2000 --hosts 4 --rate 20000,60000 --duration 3` on 10 cores, with half of the thorough warm-up's single updates live: the four hosts compiled for 0.70 and 0.78 s in the two phases.
+The earlier figures, in phases of 5 s, were 2.4 to 2.7 and 0.9 to 1.2 s. Thresholds at a fifth changed neither, and made the lab 8 s slower. The run on 500 machines was not repeated.
+
+The three queue options on one host of 10 cores gave 1.5 and 1.2 s of compilation, against 2.2 and 0.9 s. That is within the noise of single runs, so hosts of 8 cores or more do not have them.

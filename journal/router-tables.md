@@ -95,3 +95,25 @@ BIRD 2 connected to port 179 with the right password and not with a wrong one, a
 2. Serve the least recently served small reads first, so that a round has a bound with thousands of sessions.
 3. Put rejections into the warm-up, and keep each set's rejection and alternative encoded.
 4. Move 14 bytes a route off the heap, and make the status cheap for thousands of routers.
+
+## What 3,000 sessions showed later
+
+| Finding | Evidence | Change |
+|---|---|---|
+| Netty accepts one connection in a poll, whatever its limit of messages, unless `respectMaybeMoreData` is off | Sessions were established at 100 a second, the small router after 32 s. My first fix only raised the limit, and changed nothing | Up to 256 in a poll |
+| A prefix with only rejected routes searched every other router's table | 2.5 of the loop's 7.6 CPU seconds, with 0.1% of leaks: 0.6 ms for each | A counting Bloom filter of 8 MiB for the routers past the 16th. It takes 2% of the loop; 6% before its changes were batched |
+| The leak tracker read every router's status for each lost client and each new incident | 11 CPU seconds after a restart, and no leak event meanwhile | Once for each round; the client's name tells a router |
+| The benchmark's small router sent no KEEPALIVE after its phase | Its hold timer ended two runs that I first took for the memory limit | All sessions send them |
+| The tables reached their limits at 19,985,000 routes | A heap dump has 82 bytes a route: the verifier's routes 16 and paths 13, prefixes 8, route words 8, their hash slots 8, sets 8, route ids 4, path identifiers 4. G1 held a sixth more | The heap may take 55% of the memory. No table was made smaller; 20,360,000 routes then left 70 MB |
+
+Rejected: storing route ids and path identifiers as their XOR with the index. It saves 8 bytes only until routes change, so a node would fit at first and fail later.
+
+### Missed goals
+
+The [performance page](../docs/reference/performance.md#a-large-router) has the figures.
+
+- **500,000 routes/s from 3,000 sessions.** The routers' loop is saturated. In profiles on a loaded machine, `recv` had a fifth to a quarter of it, and cache misses on each session's own tables much of the rest.
+- **One session on a large machine** gets 475,000 routes/s over BGP and 719,000 over BMP, against 1,060,000 to 1,360,000 with the earlier pipeline. Scanning and returning would have to leave the loop again. That was not built.
+- **A leak** takes 12.4 µs a route against 2.8. In a profile of 180,000 the loop had about 0.9 s, half of it for returning two routes for each prefix where a valid route returns none, the leak index 0.4 s and the compilers 0.4 s.
+  The index now searches once for a route instead of twice; that was not measured alone.
+- **20,000,000 routes over BMP** ended with a reset session. I did not read that node's log. At 4,000,000 routes BMP took 238 resident bytes a route and BGP 187; each BMP peer has its own tables.
