@@ -53,6 +53,18 @@ A saturated loop always has a task, so it never pauses; there the length of a pa
 So the longer interval costs a millisecond at the median and nothing in the tail, which collections set. **A window that starts at 8,192 failed the overload tests:** its first burst kept slow relays late.
 It starts at 2,048, and grows beyond that only to what one relay grants and delivers in time. The table's runs had the fixed window.
 
+**A host of 2 cores lost by the longer pass.** `bench host-overload --networks 3000 --hosts 2 --duration 2` on a busy machine, with 130,000 updates/s as the first flood:
+
+| Interval, pass | In time, % | Host, µs an update |
+|---|---|---|
+| 8 ms, 3 ms | 95, 90 | 12.2, 12.0 |
+| 4 ms, 3 ms | 90 | 12.8 |
+| 4 ms, 1 ms | 100, 100 | 11.1, 10.9 |
+| 8 ms, 1 ms | 100 | 9.5 |
+
+The cause was not traced. So a loop that also reads the streams, as on a small host, keeps 1 ms. That has a price: at 1,300,000/s the small routers had 95 to 99% in time in the first row and 89 to 94% in the third.
+The last row did not run at that rate.
+
 ## Wrong guesses: pacing caused none of the three misses
 
 | Goal | Now | What stands in the way |

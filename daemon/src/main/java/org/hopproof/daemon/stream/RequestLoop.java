@@ -20,7 +20,11 @@ import org.hopproof.gateway.client.Frames;
  * paths whose answers have arrived before it begins more.
  */
 final class RequestLoop {
+    /** Makes larger batches of lookups and results. journal/pacing.md has the measurements. */
     private static final long SLICE_NANOS = TimeUnit.MILLISECONDS.toNanos(3);
+
+    /** For a loop that also reads the streams, where the longer slice cost a tenth of a first flood its deadline. */
+    private static final long SHARED_SLICE_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
 
     /** How often refused routes ask for spare capacity. A lookup window holds more than this much work. */
     private static final long RETRY_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
@@ -34,6 +38,7 @@ final class RequestLoop {
 
     final byte[] frame = new byte[Frames.HEADER_LENGTH + Frames.MAX_REQUEST_BODY_LENGTH];
     final ResultStage resultStage = new ResultStage();
+    private final long sliceNanos;
     private byte[] batchFrames = {};
 
     private final Queue<Runnable> batches = new ConcurrentLinkedQueue<>();
@@ -44,7 +49,8 @@ final class RequestLoop {
     private boolean isInPass;
     private long passStartNanos;
 
-    RequestLoop(EventLoop eventLoop, LongSupplier nanoClock) {
+    RequestLoop(EventLoop eventLoop, boolean readsStreams, LongSupplier nanoClock) {
+        sliceNanos = readsStreams ? SHARED_SLICE_NANOS : SLICE_NANOS;
         this.eventLoop = eventLoop;
         this.nanoClock = nanoClock;
         scheduler = new SessionScheduler(nanoClock);
@@ -65,7 +71,7 @@ final class RequestLoop {
 
     /** Returns whether the requests of the next batch may begin without waiting. */
     boolean hasTimeLeft() {
-        return !scheduler.hasWaitingRequests() && nanoClock.getAsLong() - passStartNanos < SLICE_NANOS;
+        return !scheduler.hasWaitingRequests() && nanoClock.getAsLong() - passStartNanos < sliceNanos;
     }
 
     /** A result during a pass has needed no question. */
@@ -120,7 +126,7 @@ final class RequestLoop {
             for (int count = batches.size(); count > 0; count--) {
                 batches.remove().run();
             }
-            hasMoreWork = scheduler.runTurns((isBacklogged ? nanoClock.getAsLong() : passStartNanos) + SLICE_NANOS);
+            hasMoreWork = scheduler.runTurns((isBacklogged ? nanoClock.getAsLong() : passStartNanos) + sliceNanos);
             endBatches();
         } finally {
             isInPass = false;

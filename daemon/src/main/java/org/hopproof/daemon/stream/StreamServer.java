@@ -10,6 +10,7 @@ import io.netty.util.concurrent.ImmediateEventExecutor;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -73,6 +74,7 @@ public final class StreamServer implements AutoCloseable {
     private final Map<EventLoop, RequestLoop> requestLoops = new ConcurrentHashMap<>();
     private final ChannelGroup connections = new DefaultChannelGroup(ImmediateEventExecutor.INSTANCE, true);
     private final Set<Channel> unauthenticated = new LinkedHashSet<>();
+    private final List<EventLoop> streamLoops;
     private final Channel listener;
 
     /** Binds {@code address}. The caller keeps ownership of {@code transport}. */
@@ -96,6 +98,7 @@ public final class StreamServer implements AutoCloseable {
         refusedRouteBudget = new BufferBudget(REFUSED_BYTES_PER_BUFFER_BYTE * limits.maxBufferBytes());
         sessionRegistry = new SessionRegistry(limits.maxSessionCount());
         tls = PinnedTls.createServerContext(identity, null);
+        streamLoops = transport.getEventLoops();
         listener = transport.listen(address, this::acceptConnection);
     }
 
@@ -130,7 +133,8 @@ public final class StreamServer implements AutoCloseable {
     }
 
     RequestLoop getRequestLoop(EventLoop verifierLoop) {
-        return requestLoops.computeIfAbsent(verifierLoop, loop -> new RequestLoop(loop, nanoClock));
+        return requestLoops.computeIfAbsent(
+                verifierLoop, loop -> new RequestLoop(loop, streamLoops.contains(loop), nanoClock));
     }
 
     /** Stops listening and closes every connection. */
