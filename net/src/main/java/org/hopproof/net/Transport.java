@@ -117,13 +117,14 @@ public class Transport implements AutoCloseable {
         return listen(group, address, initializer);
     }
 
-    /** The same, but accepts on {@code acceptLoop}, and closes a connection at once if many wait for their event loops. */
-    public Channel listenWithLimit(EventLoop acceptLoop, Address address, Consumer<Channel> initializer)
+    /** The same, but accepts on {@code acceptLoop}, and closes a connection at once if many wait for their event loops, or {@code maxOpenCount} are open. */
+    public Channel listenWithLimit(
+            EventLoop acceptLoop, long maxOpenCount, Address address, Consumer<Channel> initializer)
             throws IOException {
-        AcceptLimit limit = new AcceptLimit(MAX_WAITING_CONNECTIONS_PER_LOOP * eventLoops.size());
+        AcceptLimit limit = new AcceptLimit(MAX_WAITING_CONNECTIONS_PER_LOOP * eventLoops.size(), maxOpenCount);
         return bindServer(
                 acceptLoop, group, address, server -> server.pipeline().addLast(limit), channel -> {
-                    limit.recordRegistration();
+                    limit.recordRegistration(channel);
                     initializer.accept(channel);
                 });
     }

@@ -1,10 +1,12 @@
 package org.hopproof.log.replica;
 
+import com.sun.management.UnixOperatingSystemMXBean;
 import io.microraft.RaftNode;
 import io.netty.channel.EventLoop;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -194,6 +196,7 @@ public final class LogReplica implements AutoCloseable {
         try {
             replica.clientTransport.listenWithLimit(
                     replica.acceptTransport.getNextEventLoop(),
+                    computeMaxConnectionCount(),
                     config.listen(),
                     RpcServer.createAcceptor(identity, Method.class, key -> new ReplicaSession(replica, key)));
             if (config.metricsListen() != null) {
@@ -208,6 +211,14 @@ public final class LogReplica implements AutoCloseable {
         replica.ciphertextWriter.scheduleWithFixedDelay(
                 TaskGuard.guardTask(replica::writeCiphertexts), 0, MAINTENANCE_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
         return replica;
+    }
+
+    /** A quarter of the descriptors stay for the files and the other replicas. */
+    private static long computeMaxConnectionCount() {
+        return ManagementFactory.getPlatformMXBean(UnixOperatingSystemMXBean.class)
+                        .getMaxFileDescriptorCount()
+                / 4
+                * 3;
     }
 
     /** Leaves little to flush at a snapshot. The maintenance may wait for other replicas. */
