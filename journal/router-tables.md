@@ -113,6 +113,8 @@ Rejected: storing route ids and path identifiers as their XOR with the index. It
 The [performance page](../docs/reference/performance.md#a-large-router) has the figures.
 
 - **500,000 routes/s from 3,000 sessions.** The routers' loop is saturated. In profiles on a loaded machine, `recv` had a fifth to a quarter of it, and cache misses on each session's own tables much of the rest.
+- **One BGP session on 2 cores** took 347,000 routes/s right after the start, and BMP 467,000. The table above has 407,000 for BGP, on another machine and after a longer warm-up.
+  The two were not run side by side, so the shorter warm-up, less inlining or the new compiler options may have cost throughput. Compare `InlineFrequencyCount` at 100 and 2,000 first.
 - **One session on a large machine** gets 475,000 routes/s over BGP and 719,000 over BMP, against 1,060,000 to 1,360,000 with the earlier pipeline. Scanning and returning would have to leave the loop again. That was not built.
 - **A leak** takes 12.4 µs a route against 2.8. In a profile of 180,000 the loop had about 0.9 s, half of it for returning two routes for each prefix where a valid route returns none, the leak index 0.4 s and the compilers 0.4 s.
   The index now searches once for a route instead of twice; that was not measured alone.
