@@ -76,6 +76,13 @@ Repeated updates get the checks of any other result. The recorder repeats them b
 
 `bench faults --standbys 1 --networks 1500 --rate 15000 --no-deadlines --no-warm-up --seed 8101` at `a89f75f2` found no violation in 9,217,364 results and 52 faults. Many results were late, at a load of 150 to 250.
 
+**The last build, `094eb9d6`.** The default schedule at 2,000 updates/s broke no safety promise in 956,596 results, of which 1,852 were held and 46,927 repetitions. **It failed availability in 11 periods,** with 68 to 99.88% in time.
+The load was 120 to 230, and the recorder itself stalled for up to 355 ms. Nearly all misses were late results, except in the last period, which followed a restart of all processes and also had stale and unreachable hosts.
+The load is the likely cause, but that was not shown.
+
+`relays` and `caches` have **no result on that build:** the tester's own time limit ended each before its history was complete. So the present forms of the replay, the fork and the old disk have only run to the end against planted faults.
+Next: all three schedules on a quiet machine.
+
 ## Real routers
 
 A script gave one router 6,000 prefixes from three neighbors, valid or leaked, on thousands of attribute sets. Each round changed 9,000 routes or more and one policy, beside one fault: a killed or paused host, both hosts killed,
