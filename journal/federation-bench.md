@@ -47,6 +47,56 @@ each a command for all hosts. A first connection now gets two sync intervals.
 
 **A requested sync waited 6 s behind two paused relays.** It now also reads directly after 1 s.
 
+## 100,000 hosts: the first start did not finish
+
+Commit f3928b9d, with vector lanes for the light hosts, on 215 VMs with 60,000-byte packets: 3 replicas of 8 cores, 96 relays of 3, 12 complete nodes of 2, and 104 machines of 4 cores and 16 GiB with 961 light hosts each. A process has 20,000 descriptors.
+
+| Time | What happened |
+|---|---|
+| 9 s | One replica had no descriptor left. It exited at 21 s, because the lab's wrapper could not read a file |
+| 10 to 80 s | The other two took 1,400 to 4,000 connections a second each. Their tunnels, one thread each, were at 97 to 98% with about 60,000 packets a second; the JVMs used 1.7 to 3.4 cores. The history grew by 10 to 15 KB/s, and 36 at the end. The leader did not change |
+| 110 s | I restarted the replica, paused all light machines, and resumed one every 1.2 s |
+| 110 to 215 s | About 200 hosts joined each second, and 22,000 in all. The light machines that I sampled were 90% busy, half of it in the kernel, and most had 11 to 13 GB resident. Three workers had exited, and others ran out of descriptors. I stopped the run |
+
+So two limits met: the replicas' packet rate, and the benchmark itself. **961 light hosts are too many for 4 cores and 16 GiB at this size;** plan for half as many.
+Only a refused connection backs off to 20 s. A lost packet shows as a timeout, which still repeats every 5 s, and that was most failures here.
+
+## 30,000 hosts
+
+The same machines in the time that was left: 32 relays, and 168 machines with 178 light hosts each. **It is no clean run.** After an election every host connected to every replica, and the replicas ran out of descriptors and exited four times.
+At second 95 I restarted them with the fix, a limit of three quarters of the descriptors, and none exited again. The log reached term 11. 18,461 hosts were not ready when the first start ended, so the restart also completed their first start.
+The time for the machines ended after the idle phase.
+
+| Phase | Least time | Ready: half, 90%, last | Replicas' machines: user, kernel, idle, stolen | Relays' | Light hosts' | MB a host from relays, replicas | Connections to relays, replicas |
+|---|---|---|---|---|---|---|---|
+| First start | 26 s | 11,500 hosts in 177 s | 21, 22, 44, 12 | 14, 32, 41, 13 | 18, 16, 57, 8 | 7.5, 1.2 | 12,000,000, 1,290,000 |
+| Restart | 15 s | 22, 65, 177 s | 11, 15, 61, 12 | 15, 41, 31, 12 | 15, 17, 58, 10 | 9.9, 0.16 | 2,730,000, 84,000 |
+| Idle, 20 s | | None stale; oldest sync 8.5 s | 6, 10, 72, 11 | 12, 37, 41, 10 | 8, 13, 69, 9 | 0.69, 0.0007 | 12,000, 169 |
+
+The least times are the log's limit of 286 KB/s for 250 bytes (estimated) and 85 bytes a host; the restart's adds the 5.5 s in which others learn a key. The shares are of the whole phase, not only up to the 90%.
+
+**The machines mostly waited, and the tail is a feedback loop.** A slow relay makes a host search, with up to two connections to every relay, since none answers within 10 ms any more. Each change of relays is a block for all hosts, which slows the relays further.
+The restart had 39,308 changes of relays, 36,756 reads that timed out at a relay, and 29,511 blocks; 6,001 hosts were stale at some time. Three relays lost 24 to 48% of their time to the hypervisor, which may have started it.
+Relays reached 5.7 to 10.4 GB resident, of 12, for 0.7 GB of bundles; I did not find out what held it.
+
+**Next, in this order:** back off after timeouts as after refusals; keep the distances of the last search instead of measuring again; let a host leave a relay only if that relay does not say that it is busy; send a first record through the relays too.
+
+## One machine
+
+Commit 4a741ccf on a VM of 32 cores, one run each; its CPUs waited 30 and 104 s for the hypervisor. [The manual](../docs/reference/scale.md) has the table. A host's cost to replicas and relays falls from 700 to 7,000 hosts, largely because the interval between syncs grows from 0.35 to 3.5 s.
+Bytes for each host at 100 changes/s stay at 9 to 10 KB/s. With 700 hosts all phases passed. With 7,000, the light hosts took 16 of the cores in the first start, and 1,809 missed its 2 minutes.
+An earlier run of 7,000, without the back-off and the routes through relays, was ready after 24/47/49 s in the restart, against 19/38/46 now, and had 11,529 changes of relays in it, against 319.
+
+## Not explained
+
+**A rebuilt tree lacked the root of its record,** at 264 light hosts in the restart of the 7,000, and at one in the earlier run. No exception was logged before it. In both runs many hosts had been stopped during their first start. The 30,000 had none.
+
+**Proper peerings were `peering_unconfirmed`:** 7 to 10% of the updates in all three loaded phases of that same run, and 10 to 30% in one run of 1,200 hosts. The same seed did not repeat the latter, nor did three other small runs, and the earlier run of 7,000 had 99.98 to 100% in time.
+
+No verdict was wrong. A wrong lock in a committed tree would give both symptoms, but I have no evidence of one. 47,000 builds of 40 trees on fresh threads, all scalar, gave equal roots and proofs.
+The 264 came with vector lanes on a processor with 16 of them, in a JVM without the daemons' compiler options; the single case was scalar. It may be a fault of the benchmark's shared directories, or of the product.
+The next step is to log the tree's inputs at a mismatch, and the link of an unconfirmed peering.
+
 ## Why a restart still sends every route to every host
 
 A host's message key lives only in its process, so each start publishes a new one: about 85 bytes for every other host. The log's limit on all commands spreads that over time. Not built:
