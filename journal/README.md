@@ -217,6 +217,7 @@ the [manual](../docs/README.md) describes the present.
 - [connect-error-cause](bug-connect-error-cause.md): A missing route to the node was reported as `ClosedChannelException`.
 - [crash-during-exclusion-stops-third-host](bug-crash-during-exclusion-stops-third-host.md): A committer that died while it excluded one standby stopped the other too.
 - [crlf-lookahead](bug-crlf-lookahead.md): A truncated JSON line with CRLF aborted a whole batch, and a valid CRLF file could fail.
+- [customer-check-in-reset](bug-customer-check-in-reset.md): A provider's check of its customers sent live questions at the peak of a reset.
 - [customers-ordered-by-clock](bug-customers-ordered-by-clock.md): An earlier list of customers from a host whose clock was ahead replaced a later one.
 - [cut-link-pins-slow-relay](bug-cut-link-pins-slow-relay.md): One cut link between two relays made every live question time out, although a fast route worked.
 - [cut-off-host-keeps-mode](bug-cut-off-host-keeps-mode.md): A host that was cut off from its partners, or could not write, went on enforcing after `report-only`.

@@ -29,7 +29,7 @@ public final class CustomerReporter {
 
         Schedule(Node node, long nowNanos) {
             this.node = node;
-            dueNanos = nowNanos;
+            dueNanos = nowNanos + ReportExchange.REPEAT_INTERVAL.toNanos();
             customers = new Customers(new int[0], nowNanos);
         }
     }
@@ -46,16 +46,19 @@ public final class CustomerReporter {
         schedules = nodes.stream().map(node -> new Schedule(node, nowNanos)).toList();
     }
 
-    /** Starts the checks that are due. The networks of a host take turns. */
+    /**
+     * Starts the checks that are due. The networks of a host take turns. A network's first check is one interval after its first
+     * session, so that the scan and the live questions do not fall on the peak of a reset.
+     */
     public void runRound() {
         long nowNanos = clock.getMonotonicNanos();
         int startedCount = 0;
         for (int count = 0; count < schedules.size() && startedCount < MAX_CHECKS_PER_ROUND; count++) {
             Schedule schedule = schedules.get(cursor);
             cursor = (cursor + 1) % schedules.size();
-            if (nowNanos - schedule.dueNanos >= 0
-                    && schedule.check.isDone()
-                    && !schedule.node.getWatchedTable().listWatchingClients().isEmpty()) {
+            if (schedule.node.getWatchedTable().listWatchingClients().isEmpty()) {
+                schedule.dueNanos = nowNanos + ReportExchange.REPEAT_INTERVAL.toNanos();
+            } else if (nowNanos - schedule.dueNanos >= 0 && schedule.check.isDone()) {
                 schedule.dueNanos = nowNanos + ReportExchange.REPEAT_INTERVAL.toNanos();
                 schedule.check = startCheck(schedule, nowNanos);
                 startedCount++;
