@@ -140,6 +140,7 @@ the [manual](../docs/README.md) describes the present.
 - [performance-0.4.0](performance-0.4.0.md): What the fixes of release 0.4.0 cost.
 - [performance-0.5.0](performance-0.5.0.md): The highest rate against 0.4.0, and why two relays gained nothing.
 - [time-table](time-table.md): Where the time goes on 500 machines, and how each benchmark measures that.
+- [time-table-repeats](time-table-repeats.md): The run on 500 machines with repeated updates, live questions and failures.
 - [time-table-format-2](time-table-format-2.md): The same runs with format 2, the private record and reads through relays.
 - [real-topology](real-topology.md): CAIDA's topology with default settings, and the failure of its largest network.
 - [testing-0.5.0](testing-0.5.0.md): What a model that wrote none of the code tried on real processes: what held, what broke, and which tests became less strict.
