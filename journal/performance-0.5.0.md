@@ -1,5 +1,42 @@
 # The highest rate, against release 0.4.0
 
+## Commit 1b2837ef, on a VM that was short of CPU time
+
+**For both builds, 300,000/s is the highest tested rate at which all three runs had 99.9% in time. These runs establish no ratio of the highest rates,** since the virtual CPUs waited
+111 to 239 s for their host in five of the six runs. The comparison of ef74ab24 below had waits of 0.9 to 7.6 s. No verdict was wrong, and no run reported a failed check.
+
+`./hopproof bench mass-reset --networks 40000 --duration 3 --seed 60713 --rate RATES`, on a VM of 32 EPYC cores with JDK 17 that ran nothing else, but shared its host. Commits 3ab47e1d (0.4.0) and
+1b2837ef (0.5.0) alternated three times, 0.4.0 first, with no warm-up run. Each run was one lab of 4 hosts with link tokens, which ran the table's rates in rising order.
+
+- **A low rate runs first,** so the higher rates meet hosts that have already had traffic and compiled code for it.
+- A provider's periodic check of its customers starts only after 10 s, so these phases of 3 s do not include it.
+
+| Build | Wait of the virtual CPUs, s | Wall time, s |
+|---|---|---|
+| 0.4.0 | 17.8, 201.5, 173.8 | 95, 92, 90 |
+| 0.5.0 | 239.0, 110.7, 143.9 | 136, 111, 114 |
+
+Each cell lists runs 1, 2 and 3. The time for all processes includes the logs. Compilation and pauses are sums over the hosts.
+
+| Build | Updates/s | In time, % | p99.9, ms | µs a question: all | Hosts | Relays | Hosts' compilation, s | Hosts' pauses, ms | Stolen CPU time, % |
+|---|---|---|---|---|---|---|---|---|---|
+| 0.4.0 | **300,000** | 100, 100, 100 | 77, 78, 113 | 25.41, 29.02, 29.18 | 20.33, 23.54, 23.67 | 4.60, 5.00, 4.85 | 3.5, 2.5, 2.4 | 0, 0, 0 | 0, 15, 18 |
+| | 1,300,000 | 100, 95.824, 95.657 | 86, 203, 212 | 14.18, 15.23, 15.15 | 11.96, 13.12, 13.02 | 2.09, 1.95, 1.93 | 0.8, 2.0, 1.1 | 104, 195, 206 | 0, 11, 14 |
+| | 1,600,000 | 99.563, 91.211, 70.193 | 176, 223, 272 | 12.98, 14.37, 15.43 | 11.05, 12.36, 13.32 | 1.84, 1.85, 1.92 | 1.3, 1.0, 1.2 | 279, 169, 219 | 0, 8, 14 |
+| | 1,900,000 | 74.414, 75.031, 60.900 | 336, 208, 255 | 13.62, 14.68, 16.06 | 11.85, 12.71, 13.97 | 1.70, 1.86, 1.94 | 0.7, 0.6, 1.2 | 590, 155, 329 | 0, 7, 11 |
+| 0.5.0 | **300,000** | 100, 100, 100 | 20, 29, 18 | 23.49, 22.99, 23.74 | 19.19, 18.50, 19.36 | 3.85, 3.96, 3.91 | 6.6, 5.8, 6.5 | 0, 0, 0 | 3, 2, 0 |
+| | 1,900,000 | 99.132, 99.998, 99.629 | 207, 148, 187 | 9.02, 8.32, 9.39 | 7.71, 7.10, 8.03 | 1.20, 1.15, 1.26 | 3.9, 4.5, 6.1 | 324, 252, 312 | 6, 0, 3 |
+| | 2,300,000 | 86.433, 99.720, 99.798 | 342, 187, 184 | 8.50, 7.25, 8.25 | 7.25, 6.17, 7.02 | 1.17, 1.01, 1.15 | 5.6, 2.1, 2.4 | 510, 312, 389 | 13, 0, 2 |
+| | 2,600,000 | 83.866, 94.485, 92.860 | 494, 365, 262 | 8.68, 7.49, 8.46 | 7.53, 6.42, 7.23 | 1.07, 0.99, 1.11 | 2.1, 1.3, 2.2 | 1,376, 563, 989 | 5, 7, 2 |
+| | 2,900,000 | 13.307, 98.535, 90.492 | 1,131, 237, 289 | 11.74, 7.05, 7.88 | 10.40, 6.06, 6.73 | 1.24, 0.95, 1.09 | 2.5, 1.5, 1.2 | 2,313, 579, 596 | 14, 0, 1 |
+| | 3,200,000 | 43.384, 67.929, 70.851 | 610, 264, 295 | 10.65, 8.99, 8.60 | 9.36, 7.76, 7.46 | 1.21, 1.16, 1.08 | 2.2, 2.8, 2.3 | 1,871, 701, 746 | 11, 4, 1 |
+
+- 0.5.0 was not run between 300,000 and 1,900,000/s, nor 0.4.0 between 300,000 and 1,300,000/s. Above 300,000/s, one run of 0.4.0 passed 1,300,000/s and one run of 0.5.0 passed 1,900,000/s.
+- At 1,900,000/s, 0.5.0 had 99.1% or more in time at 8.3 to 9.4 µs a question, and 0.4.0 had 61 to 75% at 13.6 to 16.1 µs. Runs 2 and 3 of 0.4.0 lost more CPU time in that phase than any run of 0.5.0.
+- Stolen time does not explain every miss. With 0% stolen, 0.5.0 missed 2,300,000/s (99.720%), and 0.4.0 missed 1,600,000/s (99.563%).
+
+## Commit ef74ab24
+
 `bench mass-reset --networks 40000 --seed 90417 --duration 3`, on an otherwise idle VM of 32 EPYC cores with JDK 17. Commits 3ab47e1d and ef74ab24 alternated three times. A lab ran its rates in
 rising order, on cold verifiers with link tokens, and every answer was sealed. No verdict was wrong. The virtual CPUs waited 7.6, 0.9 and 1.2 s for their host in the old runs, and 2.3, 1.0 and 1.4 s in the new ones.
 
@@ -19,7 +56,7 @@ rising order, on cold verifiers with link tokens, and every answer was sealed. N
 
 **The highest passing rate lies between 1,900,000 and 2,300,000/s, which is 1.2 to 1.45 times the release's 1,600,000/s. The goal of 3 times is missed,** and so are 4 µs a question and a p99.9 of 10 ms at 300,000/s.
 
-## What stands in the way
+### What stands in the way
 
 - A question still costs the hosts 6.7 µs and the relays 1.3 ([bytes-and-threads.md](bytes-and-threads.md), [verifier-instructions.md](verifier-instructions.md)).
 - The machine is a quarter idle at the first rate that misses. A reset's first moments need about twice the mean questions, and the deadline buffers only 155 ms.
