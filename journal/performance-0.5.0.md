@@ -1,15 +1,28 @@
 # The highest rate, against release 0.4.0
 
-## Commit 1b2837ef, on a VM that was short of CPU time
+## Commit 1b2837ef
 
-**For both builds, 300,000/s is the highest tested rate at which all three runs had 99.9% in time. These runs establish no ratio of the highest rates,** since the virtual CPUs waited
-111 to 239 s for their host in five of the six runs. The comparison of ef74ab24 below had waits of 0.9 to 7.6 s. No verdict was wrong, and no run reported a failed check.
+**In the second of two comparisons, the highest tested rate at which all three runs had 99.9% in time is 2,300,000/s for 0.5.0 and 1,300,000/s for 0.4.0, a ratio of 1.77.**
+In the first, on a VM that was short of CPU time, it is 300,000/s for both. No verdict was wrong in either.
 
-`./hopproof bench mass-reset --networks 40000 --duration 3 --seed 60713 --rate RATES`, on a VM of 32 EPYC cores with JDK 17 that ran nothing else, but shared its host. Commits 3ab47e1d (0.4.0) and
-1b2837ef (0.5.0) alternated three times, 0.4.0 first, with no warm-up run. Each run was one lab of 4 hosts with link tokens, which ran the table's rates in rising order.
+| Comparison | Seed | Highest such rate: 0.4.0 | 0.5.0 | Wait of the virtual CPUs for their host |
+|---|---|---|---|---|
+| First | 60713 | 300,000/s | 300,000/s | 111 to 239 s in five runs, 17.8 s in one |
+| Second | 81244 | 1,300,000/s | 2,300,000/s | 0.4 to 1.7 s in four runs, 61.8 and 13.6 s in the first pair |
+
+- **One of those three runs of 0.5.0 missed the lower rate of 1,900,000/s** (99.653%). If every lower rate must pass too, its result is 300,000/s, since no rate between the two was tested.
+- **The ratio is approximate.** The rates are 300,000/s or more apart, and 0.4.0 passed 1,600,000/s in all three runs of the comparison with ef74ab24 below. Against that rate, the ratio is 1.44. Both miss the goal of 3 times.
+- The first comparison establishes no ratio. Only 300,000/s passed in all six runs of either build.
+
+`./hopproof bench mass-reset --networks 40000 --duration 3 --seed SEED --rate RATES`, on a VM of 32 EPYC cores with JDK 17 that ran nothing else, but shared its host. In each comparison, commits 3ab47e1d (0.4.0) and
+1b2837ef (0.5.0) alternated three times, 0.4.0 first, with no warm-up run. Each run was one lab of 4 hosts with link tokens, which ran its table's rates in rising order.
 
 - **A low rate runs first,** so the higher rates meet hosts that have already had traffic and compiled code for it.
 - A provider's periodic check of its customers starts only after 10 s, so these phases of 3 s do not include it.
+
+### First comparison, short of CPU time
+
+No run reported a failed check.
 
 | Build | Wait of the virtual CPUs, s | Wall time, s |
 |---|---|---|
@@ -34,6 +47,27 @@ Each cell lists runs 1, 2 and 3. The time for all processes includes the logs. C
 - 0.5.0 was not run between 300,000 and 1,900,000/s, nor 0.4.0 between 300,000 and 1,300,000/s. Above 300,000/s, one run of 0.4.0 passed 1,300,000/s and one run of 0.5.0 passed 1,900,000/s.
 - At 1,900,000/s, 0.5.0 had 99.1% or more in time at 8.3 to 9.4 µs a question, and 0.4.0 had 61 to 75% at 13.6 to 16.1 µs. Runs 2 and 3 of 0.4.0 lost more CPU time in that phase than any run of 0.5.0.
 - Stolen time does not explain every miss. With 0% stolen, 0.5.0 missed 2,300,000/s (99.720%), and 0.4.0 missed 1,600,000/s (99.563%).
+
+### Second comparison
+
+| Build | Wait of the virtual CPUs, s | Wall time, s |
+|---|---|---|
+| 0.4.0 | 61.8, 0.4, 0.7 | 90, 65, 61 |
+| 0.5.0 | 13.6, 1.7, 0.7 | 110, 93, 89 |
+
+| Build | Updates/s | In time, % | p99.9, ms | µs a question: all | Hosts | Relays | Hosts' compilation, s | Hosts' pauses, ms | Stolen CPU time, % |
+|---|---|---|---|---|---|---|---|---|---|
+| 0.4.0 | 300,000 | 100, 100, 100 | 86, 68, 73 | 25.84, 23.71, 23.95 | 20.50, 18.75, 18.87 | 4.79, 4.42, 4.60 | 2.6, 2.1, 2.3 | 0, 0, 0 | 1, 0, 0 |
+| | **1,300,000** | 100, 100, 100 | 131, 76, 67 | 14.64, 14.20, 14.25 | 12.41, 11.97, 11.98 | 2.11, 2.06, 2.08 | 1.3, 1.5, 1.0 | 181, 109, 105 | 1, 0, 0 |
+| | 1,600,000 | 94.111, 99.976, 99.406 | 375, 163, 179 | 13.66, 12.91, 13.17 | 11.71, 10.96, 11.24 | 1.84, 1.85, 1.79 | 0.9, 1.9, 2.6 | 931, 113, 137 | 5, 0, 0 |
+| 0.5.0 | 300,000 | 100, 100, 100 | 18, 16, 16 | 22.50, 22.51, 22.82 | 18.32, 18.34, 18.67 | 3.83, 3.78, 3.72 | 5.2, 4.9, 6.3 | 0, 0, 0 | 0, 0, 0 |
+| | 1,900,000 | 99.653, 100, 100 | 183, 119, 118 | 8.69, 8.08, 8.41 | 7.47, 6.93, 7.23 | 1.14, 1.06, 1.10 | 4.0, 4.4, 5.7 | 260, 264, 243 | 1, 0, 0 |
+| | **2,300,000** | 99.997, 100, 100 | 163, 131, 119 | 7.31, 6.99, 7.10 | 6.22, 5.95, 6.02 | 1.02, 0.98, 1.01 | 2.8, 1.7, 1.3 | 329, 309, 253 | 0, 0, 0 |
+| | 2,600,000 | 92.097, 99.710, 100 | 363, 188, 132 | 7.11, 7.07, 7.13 | 6.13, 6.08, 6.12 | 0.92, 0.94, 0.95 | 0.7, 1.1, 1.2 | 477, 377, 540 | 0, 0, 0 |
+| | 2,900,000 | 69.970, 99.449, 98.377 | 623, 198, 229 | 8.01, 6.83, 6.84 | 7.03, 5.89, 5.85 | 0.93, 0.89, 0.94 | 1.0, 0.7, 1.1 | 1,319, 547, 626 | 0, 0, 0 |
+
+- Runs 2 and 3 had waits under 2 s. In both, 0.5.0 passed every rate up to 2,300,000/s and 0.4.0 every rate up to 1,300,000/s. Each build passed its next rate in one of the two.
+- Run 1 of 0.5.0 missed 2,600,000 and 2,900,000/s by far more than the other runs, although those phases report 0% stolen.
 
 ## Commit ef74ab24
 
