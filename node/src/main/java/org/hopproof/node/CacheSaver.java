@@ -53,7 +53,7 @@ final class CacheSaver implements AutoCloseable {
         }
     }
 
-    private synchronized void saveCaches() {
+    synchronized void saveCaches() {
         if (isRestored && !isClosed) {
             mirrorFile.saveDirectory(mirror.getView().directory());
             links.saveLinks();

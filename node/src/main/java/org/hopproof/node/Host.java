@@ -204,6 +204,11 @@ public final class Host implements Closeable {
                 nodes.stream().mapToLong(Node::getReceivedQuestionCount).sum());
     }
 
+    /** Saves the mirror and the verified links, as happens every 10 minutes. It blocks until they are on disk. */
+    public void saveCaches() {
+        cacheSaver.saveCaches();
+    }
+
     /** Precedes {@link #close} in a planned stop, which then loses no other host's question. It blocks for half a second. */
     public void drainLinks() {
         hostTransport.drainLinks();

@@ -10,6 +10,8 @@ public enum Counter {
     VERIFIED_ANSWERS,
     /** The live questions that reached provers. */
     RECEIVED_QUESTIONS,
+    /** The bytes that hosts received from relays and replicas, TLS included. */
+    FETCHED_BYTES,
     /** No total: the networks whose budget is now exhausted. */
     EXHAUSTED_BUDGETS,
     BUDGETS_NEAR_LIMIT,

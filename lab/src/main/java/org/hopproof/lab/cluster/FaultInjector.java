@@ -4,6 +4,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelPipeline;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.LongAdder;
 import org.hopproof.net.Address;
 import org.hopproof.net.Clock;
 import org.hopproof.net.Transport;
@@ -13,6 +14,9 @@ import org.hopproof.net.Transport;
  * directions, by the process that opened it; routers' connections pass through no injector. Thread-safe.
  */
 final class FaultInjector implements Transport.Interceptor, Clock {
+    /** The bytes that the connections to other processes of the lab have received. */
+    final LongAdder receivedByteCount = new LongAdder();
+
     private final String processName;
     private final Map<Address, String> namesByAddress;
     private final Map<Channel, String> targetNames = new ConcurrentHashMap<>();
@@ -37,6 +41,7 @@ final class FaultInjector implements Transport.Interceptor, Clock {
         String targetName = namesByAddress.get(target);
         if (targetName != null) {
             Channel channel = pipeline.channel();
+            pipeline.addFirst(new ReceivedByteCounter(receivedByteCount));
             targetNames.put(channel, targetName);
             channel.closeFuture().addListener(closed -> targetNames.remove(channel));
             applyFaults(channel, targetName);

@@ -287,6 +287,16 @@ public final class Lab implements Cluster, AutoCloseable {
         }
     }
 
+    /** Has all hosts do their periodic save of the caches now, and waits for them. */
+    public void saveCaches() throws IOException {
+        for (HostSpec host : getHosts()) {
+            group.getControl(host.name()).requestSave();
+        }
+        for (HostSpec host : getHosts()) {
+            group.getControl(host.name()).awaitSave();
+        }
+    }
+
     public void pause(String name) throws IOException {
         group.getControl(name).setPaused(true);
     }

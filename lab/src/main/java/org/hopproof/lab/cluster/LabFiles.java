@@ -109,6 +109,11 @@ record LabFiles(Path directory) {
         return getControlDirectory().resolve(name + ".paused");
     }
 
+    /** Returns the file that the lab creates to have the host {@code name} save its caches, and that the host then deletes. */
+    Path getSaveRequestFile(String name) {
+        return getControlDirectory().resolve(name + ".save");
+    }
+
     Optional<Report> readReport(String name) throws IOException {
         return readValue(name + ".report.json", Report.class);
     }

@@ -85,6 +85,7 @@ public final class LabProcess {
         Report lastReport = null;
         while (!checkOrphaned()) {
             applyFaults();
+            saveCachesOnRequest();
             Report report = createReport();
             if (!report.equals(lastReport) && tryWriteReport(report)) {
                 lastReport = report;
@@ -165,6 +166,14 @@ public final class LabProcess {
         }
     }
 
+    private void saveCachesOnRequest() throws IOException {
+        NodeDaemon node = findDaemon();
+        if (node != null && Files.exists(files.getSaveRequestFile(name))) {
+            node.getHost().saveCaches();
+            Files.delete(files.getSaveRequestFile(name));
+        }
+    }
+
     /** The first request to a running daemon starts the sampler, which a lab without benchmarks or faults never needs. */
     private ProcessFigures readFigures() throws IOException {
         NodeDaemon node = findDaemon();
@@ -172,7 +181,7 @@ public final class LabProcess {
         if (node != null) {
             Host host = node.getHost();
             return new ProcessFigures(
-                    ProcessCounters.readHost(host),
+                    ProcessCounters.readHost(host, injector.receivedByteCount.sum()),
                     readLoopTimes(host.getTransport().getEventLoops(), host::isAwaitingAnswers));
         }
         return relayDaemon == null

@@ -17,6 +17,7 @@ import org.hopproof.lab.cluster.ProcessStatus.State;
 /** Starts, signals and observes one process of a lab. Its state is in the lab's files, so any command can use it. */
 record ProcessControl(LabFiles files, Launch launch) {
     private static final Duration SIGNAL_TIMEOUT = Duration.ofSeconds(60);
+    private static final Duration SAVE_TIMEOUT = Duration.ofMinutes(5);
     private static final int OUTPUT_TAIL_LINES = 15;
     private static final Path SETSID = Path.of("/usr/bin/setsid");
 
@@ -123,6 +124,17 @@ record ProcessControl(LabFiles files, Launch launch) {
     void awaitExit() throws IOException {
         Polling.waitUntil(
                 getName() + " to exit", SIGNAL_TIMEOUT, () -> findProcess().isEmpty());
+    }
+
+    void requestSave() throws IOException {
+        Files.write(files.getSaveRequestFile(getName()), new byte[0]);
+    }
+
+    void awaitSave() throws IOException {
+        Polling.waitUntil(
+                getName() + " to save its caches",
+                SAVE_TIMEOUT,
+                () -> !Files.exists(files.getSaveRequestFile(getName())));
     }
 
     void setPaused(boolean isPaused) throws IOException {

@@ -14,13 +14,14 @@ import org.hopproof.relay.store.BundleStatistics;
 public final class ProcessCounters {
     private ProcessCounters() {}
 
-    static Map<Counter, Long> readHost(Host host) {
+    static Map<Counter, Long> readHost(Host host, long fetchedBytes) {
         HostStatistics statistics = host.getStatistics();
         Map<BudgetReport.Status, Integer> budgetCounts = host.getProvers().countBudgetsByStatus();
         Map<Counter, Long> counters = new EnumMap<>(Counter.class);
         counters.put(Counter.SENT_QUESTIONS, statistics.verifier().sentQuestions());
         counters.put(Counter.VERIFIED_ANSWERS, statistics.verifier().verifiedAnswers());
         counters.put(Counter.RECEIVED_QUESTIONS, statistics.receivedQuestions());
+        counters.put(Counter.FETCHED_BYTES, fetchedBytes);
         counters.put(Counter.EXHAUSTED_BUDGETS, (long) budgetCounts.getOrDefault(BudgetReport.Status.EXHAUSTED, 0));
         counters.put(Counter.BUDGETS_NEAR_LIMIT, (long) budgetCounts.getOrDefault(BudgetReport.Status.NEAR_LIMIT, 0));
         counters.put(Counter.HOST_GC_MILLIS, readGcMillis());

@@ -4,14 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
 import org.hopproof.lab.cluster.Lab;
 import org.hopproof.lab.cluster.LabOptions;
 import org.hopproof.lab.topology.TopologyGenerator;
 import org.junit.jupiter.api.Test;
 
 class RestartScenarioTest {
-    @Test
-    void restartedHostsFetchASmallShareOfTheirAnswersAgain() throws IOException {
+    private static BenchReport runVariant(String variant) throws IOException {
         LabOptions options = LabOptions.createLightweight();
         options.hostCount = 2;
         options.replicaCount = 1;
@@ -20,14 +20,36 @@ class RestartScenarioTest {
         parameters.durationSeconds = 2;
         parameters.loadThreadCount = 1;
         parameters.routerCount = 10;
+        parameters.variants = List.of(variant);
 
         try (Lab lab = Lab.createTemporary(TopologyGenerator.generate(300, 5), options)) {
             BenchReport report = Bench.runScenarios(BenchTarget.ofLab(lab), List.of(parameters), null, partial -> {});
 
             assertThat(report.sumWrongCounts()).isZero();
-            assertThat(report.phases().get(1).sums()).containsEntry("new_epochs", 3L);
-            assertThat(report.phases().get(1).usage().questionCount())
-                    .isLessThan(report.phases().get(0).usage().questionCount() / 3);
+            return report;
         }
+    }
+
+    @Test
+    void hostsSaveTheirLinksOnRequest() throws IOException {
+        BenchReport report = runVariant("save");
+
+        // A saved link has at least its ASNs, an epoch and the start of a root.
+        assertThat(report.phases().get(1).sums().get("saved_bytes")).isGreaterThan(100 * 28);
+    }
+
+    @Test
+    void restartedHostsFetchASmallShareOfTheirAnswersAgain() throws IOException {
+        BenchReport report = runVariant("hour");
+
+        assertThat(report.phases().get(1).sums()).containsEntry("new_epochs", 3L);
+        assertThat(report.phases().get(1).usage().questionCount())
+                .isLessThan(report.phases().get(0).usage().questionCount() / 3);
+        Map<String, Long> restart = report.phases().get(1).sums();
+        long coldQuestionCount = report.phases().get(0).usage().questionCount();
+        assertThat(restart.get("bytes_fetched_before_restart")).isGreaterThan(100 * coldQuestionCount);
+        assertThat(restart.get("bytes_fetched_after_restart"))
+                .isPositive()
+                .isLessThan(restart.get("bytes_fetched_before_restart"));
     }
 }

@@ -1,10 +1,8 @@
 package org.hopproof.lab.bench.federation;
 
-import io.netty.buffer.ByteBuf;
-import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelPipeline;
 import java.util.concurrent.atomic.LongAdder;
+import org.hopproof.lab.cluster.ReceivedByteCounter;
 import org.hopproof.log.directory.Federation;
 import org.hopproof.net.Address;
 import org.hopproof.net.Transport;
@@ -26,13 +24,6 @@ final class TrafficCounter implements Transport.Interceptor {
         boolean isReplica = federation.replicas().stream()
                 .anyMatch(replica -> replica.address().equals(target));
         (isReplica ? replicaConnectionCount : relayConnectionCount).increment();
-        LongAdder byteCount = isReplica ? bytesFromReplicas : bytesFromRelays;
-        pipeline.addFirst(new ChannelInboundHandlerAdapter() {
-            @Override
-            public void channelRead(ChannelHandlerContext context, Object message) {
-                byteCount.add(((ByteBuf) message).readableBytes());
-                context.fireChannelRead(message);
-            }
-        });
+        pipeline.addFirst(new ReceivedByteCounter(isReplica ? bytesFromReplicas : bytesFromRelays));
     }
 }
