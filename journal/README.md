@@ -551,5 +551,6 @@ the [manual](../docs/README.md) describes the present.
 - [warm-up-deletes-rejoin-file](bug-warm-up-deletes-rejoin-file.md): A node's warm-up deleted the `rejoin.json` in its working directory, and could overwrite `admission.json`.
 - [warm-up-discards-compiled-code](bug-warm-up-discards-compiled-code.md): A node discarded its compiled network code at the end of its warm-up, so its first traffic was slow.
 - [warm-up-test-core-count](bug-warm-up-test-core-count.md): `WarmUpTest` always failed on fewer than 4 cores.
+- [watcher-follows-restarted-host](bug-watcher-follows-restarted-host.md): The filter watcher loaded a restarted host's empty filter, although the standby had the facts.
 - [webhook-neighbor-role](bug-webhook-neighbor-role.md): Webhook notifications stated the verifier's relationship with its neighbor.
 - [webhook-order](bug-webhook-order.md): Webhook notifications were reordered after an outage of the receiver.

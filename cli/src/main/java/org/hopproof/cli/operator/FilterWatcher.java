@@ -2,6 +2,7 @@ package org.hopproof.cli.operator;
 
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.Consumer;
 import org.hopproof.http.api.FilterEndpoint.Report;
@@ -9,9 +10,9 @@ import org.hopproof.net.Clock;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps a router's filter equal to that of the first host with a fresh log, or else of the first that responds. A filter
- * never expires by itself, so it is emptied once no host has responded for the hold time, and when the watcher stops.
- * One thread calls {@link #runStep}, and any thread {@link #stop}.
+ * Keeps a router's filter equal to that of the host that knows most. A filter never expires by itself, so it is emptied once
+ * no host has responded for the hold time, and when the watcher stops. Each host has a thread that calls {@link #runStep}, so
+ * that an unreachable one delays no other. Thread-safe.
  */
 final class FilterWatcher {
     @FunctionalInterface
@@ -26,17 +27,34 @@ final class FilterWatcher {
         void loadFilter(@Nullable String loaded, String configuration) throws IOException;
     }
 
+    /** What a host last reported. */
+    private static final class HostState {
+        boolean hasBeenAsked;
+
+        /** Null if the last request failed. */
+        @Nullable
+        Report report;
+
+        @Nullable
+        String connectedSince;
+    }
+
+    /** Every pattern of a fresh host is proven. One that has restarted, or lacks a router's session, only has fewer. */
+    private static final Comparator<Report> PREFERENCE = Comparator.comparing(Report::isFresh)
+            .thenComparingInt(Report::patternCount)
+            .thenComparing(report -> report.connectedSince() != null);
+
     private final List<Host> hosts;
+    private final List<HostState> states;
     private final Loader loader;
     private final String emptyConfiguration;
     private final Duration holdTime;
     private final Clock clock;
     private final Consumer<String> warnings;
     private long responseNanos;
-    private @Nullable Report lastReport;
-    private int lastHostIndex;
-    private @Nullable String connectedSince;
+    private HostState selectedHost;
     private String lastWarning = "";
+    private boolean isOutageLogged;
     private boolean isStopped;
 
     /** Null if the router's state is unknown. */
@@ -50,6 +68,8 @@ final class FilterWatcher {
             Clock clock,
             Consumer<String> warnings) {
         this.hosts = hosts;
+        states = hosts.stream().map(host -> new HostState()).toList();
+        selectedHost = states.get(0);
         this.loader = loader;
         this.emptyConfiguration = emptyConfiguration;
         this.holdTime = holdTime;
@@ -58,58 +78,76 @@ final class FilterWatcher {
         responseNanos = clock.getMonotonicNanos();
     }
 
-    /** Asks the hosts once, and loads a change. Returns false after a failure, when the caller should pause. */
-    boolean runStep() {
+    /** Asks one host, and loads a change. Returns false after a failure, when the caller should pause. */
+    boolean runStep(int hostIndex) {
+        HostState state = states.get(hostIndex);
+        // Only the calling thread writes this host's report.
+        Report known = state.report;
         try {
-            Report report = readReport();
-            if (report == null && clock.getMonotonicNanos() - responseNanos >= holdTime.toNanos()) {
-                loadConfiguration(emptyConfiguration);
-            } else if (report != null) {
-                detectReconnection(report);
-                loadConfiguration(report.configuration());
-                lastWarning = "";
-            }
-            return report != null;
+            return applyReport(state, hosts.get(hostIndex).readFilter(known == null ? null : known.version()), "");
+        } catch (IOException e) {
+            applyReport(state, null, String.valueOf(e.getMessage()));
+            return false;
+        }
+    }
+
+    /** {@code report} is null after a request's {@code failure}. Returns false if a load has failed. */
+    private synchronized boolean applyReport(HostState state, @Nullable Report report, String failure) {
+        state.hasBeenAsked = true;
+        state.report = report;
+        if (report != null) {
+            responseNanos = clock.getMonotonicNanos();
+            detectReconnection(state, report);
+        }
+        if (!states.stream().allMatch(other -> other.hasBeenAsked)) {
+            return true;
+        }
+        try {
+            loadSelectedFilter(failure);
+            return true;
         } catch (IOException e) {
             logWarning("the filter is not loaded, and will be tried again: " + e.getMessage());
             return false;
         }
     }
 
-    private @Nullable Report readReport() {
-        Report selected = null;
-        int selectedIndex = 0;
-        String failure = "";
-        for (int index = 0; index < hosts.size() && (selected == null || !selected.isFresh()); index++) {
-            try {
-                Report report = hosts.get(index)
-                        .readFilter(lastReport != null && index == lastHostIndex ? lastReport.version() : null);
-                responseNanos = clock.getMonotonicNanos();
-                if (selected == null || report.isFresh()) {
-                    selected = report;
-                    selectedIndex = index;
-                }
-            } catch (IOException e) {
-                failure = String.valueOf(e.getMessage());
-            }
+    private void loadSelectedFilter(String failure) throws IOException {
+        Report selected = selectReport();
+        if (selected != null) {
+            loadConfiguration(selected.configuration());
+            isOutageLogged = false;
+            lastWarning = "";
+            return;
         }
-        if (selected == null) {
+        if (!isOutageLogged) {
+            isOutageLogged = true;
             logWarning("no host responds, so the filter is emptied after " + holdTime.toSeconds() + " s: " + failure);
         }
-        lastReport = selected;
-        lastHostIndex = selectedIndex;
-        return selected;
+        if (clock.getMonotonicNanos() - responseNanos >= holdTime.toNanos()) {
+            loadConfiguration(emptyConfiguration);
+        }
+    }
+
+    /** Among equal hosts the selected one stays, since another may still be receiving the router's table. */
+    private @Nullable Report selectReport() {
+        for (HostState state : states) {
+            if (state.report != null
+                    && (selectedHost.report == null || PREFERENCE.compare(state.report, selectedHost.report) > 0)) {
+                selectedHost = state;
+            }
+        }
+        return selectedHost.report;
     }
 
     /** A router that has restarted has no filter, or one that it saved long ago. */
-    private synchronized void detectReconnection(Report report) {
-        if (report.connectedSince() != null && !report.connectedSince().equals(connectedSince)) {
-            connectedSince = report.connectedSince();
+    private void detectReconnection(HostState state, Report report) {
+        if (report.connectedSince() != null && !report.connectedSince().equals(state.connectedSince)) {
+            state.connectedSince = report.connectedSince();
             loadedConfiguration = null;
         }
     }
 
-    private synchronized void loadConfiguration(String configuration) throws IOException {
+    private void loadConfiguration(String configuration) throws IOException {
         if (!isStopped && !configuration.equals(loadedConfiguration)) {
             String loaded = loadedConfiguration;
             loadedConfiguration = null;

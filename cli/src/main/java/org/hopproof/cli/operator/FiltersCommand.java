@@ -2,6 +2,7 @@ package org.hopproof.cli.operator;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
+import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.lang.ProcessBuilder.Redirect;
@@ -10,7 +11,13 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletionService;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorCompletionService;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 import org.hopproof.cli.TargetOptions;
 import org.hopproof.core.BadInputException;
 import org.hopproof.core.Labels;
@@ -89,8 +96,9 @@ final class FiltersCommand implements Callable<Integer> {
             TokenFile.checkOutputFile(outputFile);
         }
         if (isWatching) {
-            watchFilter(holdTime);
-        } else if (isEmpty) {
+            return watchFilter(holdTime);
+        }
+        if (isEmpty) {
             loadFilter(null, format.formatFilter(RouteFilter.EMPTY));
         } else {
             loadFilter(
@@ -113,7 +121,7 @@ final class FiltersCommand implements Callable<Integer> {
         return knownVersion -> client.get(formatPath(knownVersion), Report.class);
     }
 
-    private void watchFilter(Duration holdTime) throws IOException, InterruptedException {
+    private int watchFilter(Duration holdTime) throws IOException, InterruptedException {
         List<FilterWatcher.Host> hosts =
                 target.loadAllProfiles().stream().map(this::createHost).toList();
         FilterWatcher watcher = new FilterWatcher(
@@ -124,11 +132,26 @@ final class FiltersCommand implements Callable<Integer> {
                 Clock.SYSTEM,
                 warning -> spec.commandLine().getErr().println("warning: " + warning));
         Runtime.getRuntime().addShutdownHook(new Thread(watcher::stop, "filter-removal"));
+        ExecutorService executor = Executors.newCachedThreadPool(new DefaultThreadFactory("filter-host", true));
+        try {
+            CompletionService<Integer> followers = new ExecutorCompletionService<>(executor);
+            IntStream.range(0, hosts.size()).forEach(index -> followers.submit(() -> followHost(watcher, index)));
+            return followers.take().get();
+        } catch (ExecutionException e) {
+            throw e.getCause() instanceof RuntimeException cause ? cause : new IllegalStateException(e.getCause());
+        } finally {
+            executor.shutdownNow();
+        }
+    }
+
+    /** Returns the exit status once the output is closed. */
+    private int followHost(FilterWatcher watcher, int hostIndex) throws InterruptedException {
         while (!spec.commandLine().getOut().checkError()) {
-            if (!watcher.runStep()) {
+            if (!watcher.runStep(hostIndex)) {
                 Thread.sleep(RETRY_MILLIS);
             }
         }
+        return ExitCode.OK;
     }
 
     private void loadFilter(@Nullable String loaded, String configuration) throws IOException {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.hopproof.http.api.FilterEndpoint.Report;
@@ -60,7 +61,8 @@ class FilterWatcherTest implements Clock {
     private void runSteps(int secondCount) {
         for (int count = 0; count < secondCount; count++) {
             nowNanos += TimeUnit.SECONDS.toNanos(1);
-            watcher.runStep();
+            watcher.runStep(0);
+            watcher.runStep(1);
         }
     }
 
@@ -86,8 +88,47 @@ class FilterWatcherTest implements Clock {
         reports[1] = createReport("standby", true);
         runSteps(1);
         reports[0] = createReport("first", true);
+        reports[1] = createReport("standby", false);
         runSteps(1);
         assertThat(loads).containsExactly("held", "standby", "first");
+    }
+
+    @Test
+    void aRestartedHostDoesNotReplaceTheFactsOfTheStandby() {
+        Arrays.fill(reports, new Report("both", true, 2, 0, "10:00", "both leaks"));
+        runSteps(1);
+        reports[0] = null;
+        runSteps(1);
+        for (Report restarted : List.of(
+                new Report("none", true, 0, 0, null, "empty"),
+                new Report("none", true, 0, 0, "10:05", "empty"),
+                new Report("one", true, 1, 0, "10:05", "one leak"),
+                new Report("partial", true, 2, 0, "10:05", "both leaks, without the kept routes"))) {
+            reports[0] = restarted;
+            runSteps(2);
+        }
+        assertThat(loads).containsOnly("both leaks");
+    }
+
+    @Test
+    void theFirstLoadWaitsForEveryHost() {
+        reports[0] = new Report("none", true, 0, 0, "10:05", "empty");
+        reports[1] = new Report("one", true, 1, 0, "10:00", "one leak");
+        runSteps(2);
+        assertThat(loads).containsExactly("one leak");
+    }
+
+    @Test
+    void aHostThatLosesTheRoutersSessionYieldsToTheOther() {
+        reports[0] = new Report("one", true, 1, 0, "10:00", "prefixes");
+        reports[1] = new Report("one", true, 1, 0, "10:01", "prefixes");
+        runSteps(1);
+        reports[0] = new Report("lost", true, 1, 0, null, "no prefixes");
+        runSteps(1);
+        reports[1] = new Report("more", true, 1, 0, "10:01", "more prefixes");
+        runSteps(1);
+        assertThat(loads).containsExactly("prefixes", "more prefixes");
+        assertThat(assumedFilters).containsExactly(null, "prefixes");
     }
 
     @Test
@@ -96,7 +137,8 @@ class FilterWatcherTest implements Clock {
         runSteps(1);
         reports[0] = createReport("second", true);
         isLoaderBroken = true;
-        runSteps(2);
+        assertThat(watcher.runStep(0)).isFalse();
+        assertThat(watcher.runStep(0)).isFalse();
         reports[0] = createReport("first", true);
         isLoaderBroken = false;
         runSteps(2);
