@@ -95,10 +95,10 @@ public final class Frames {
         endFrame(output, start, OPENED);
     }
 
-    public static void writeHeartbeat(ByteBuf output, int version, boolean isServing) {
+    public static void writeHeartbeat(ByteBuf output, int version, boolean isServing, HostLoad load) {
         int start = beginFrame(output);
         if (version > 1) {
-            output.writeByte(isServing ? SERVING_FLAG : 0);
+            output.writeByte((isServing ? SERVING_FLAG : 0) | load.flags);
         }
         endFrame(output, start, HEARTBEAT);
     }

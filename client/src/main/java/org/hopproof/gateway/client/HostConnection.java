@@ -30,6 +30,11 @@ final class HostConnection {
         }
 
         @Override
+        public HostLoad getLoad() {
+            return client.getLoad();
+        }
+
+        @Override
         public void sendEncoded(boolean isAnnounce, long tag, long routeId, byte[] bytes, int start, int end) {
             session.sendEncoded(isAnnounce, tag, routeId, bytes, start, end);
         }

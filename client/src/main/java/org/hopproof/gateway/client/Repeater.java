@@ -2,6 +2,7 @@ package org.hopproof.gateway.client;
 
 import static org.hopproof.gateway.client.RouteOwners.NONE;
 
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.hopproof.core.path.Update;
@@ -40,6 +41,8 @@ final class Repeater {
     interface Host {
         HostState getState();
 
+        HostLoad getLoad();
+
         void sendEncoded(boolean isAnnounce, long tag, long routeId, byte[] bytes, int start, int end);
 
         void withdraw(long routeId);
@@ -47,6 +50,12 @@ final class Repeater {
 
     /** 50 to 60 ms. A healthy host is rarely slower, and the other one has time for several rounds of questions. */
     static final int OVERDUE_TICKS = 6;
+
+    /** A host that has answered nothing for this long is stalled. An overloaded one is late too, but answers or refuses. */
+    private static final int STALL_TICKS = OVERDUE_TICKS - 1;
+
+    /** The second chance of a repetition, for a request whose host stalled only after it was sent. */
+    private static final int LATE_TICKS = OVERDUE_TICKS + STALL_TICKS;
 
     /** From this age on a request is not repeated, and its inconclusive result waits for no better one. */
     static final int DEADLINE_TICKS = 18;
@@ -58,7 +67,6 @@ final class Repeater {
     private static final int WIN_SCORE = RepeatBudget.REQUESTS_PER_REPETITION;
 
     private static final int SWITCH_SCORE = 4 * WIN_SCORE;
-    private static final int OVERDUE_PER_ANSWER = 4;
     private static final int MAX_SCANNED_SLOTS = 16_384;
 
     /** The moves in a tick after a request of this session was overdue or refused. */
@@ -79,19 +87,18 @@ final class Repeater {
     private final RetainedRequests requests = new RetainedRequests();
     private final Timeline recentRequests = new Timeline();
     private final Timeline overdueRequests = new Timeline();
-    private final Timeline twiceOverdueRequests = new Timeline();
+    private final Timeline lateRequests = new Timeline();
     private final RouteOwners routes = new RouteOwners();
 
     /** By host, the owner that stands for its present connection: the host's index, plus the number of hosts for each loss. */
     private final int[] currentOwners;
 
+    /** By host, the tick of its last conclusive result or refusal. */
+    private final int[] answerTicks;
+
     private int preferredHost;
     private int switchScore;
 
-    /** The preferred host's overdue requests and its answers. Both halve with each tick. */
-    private double recentOverdueCount;
-
-    private double recentAnswerCount;
     private int scanSlot;
     private int scanLimit;
     private int remainingScanCount;
@@ -102,6 +109,8 @@ final class Repeater {
         this.hosts = hosts.toArray(Host[]::new);
         this.listener = listener;
         this.scheduler = scheduler;
+        answerTicks = new int[hosts.size()];
+        Arrays.fill(answerTicks, scheduler.tick);
         currentOwners = IntStream.range(0, hosts.size()).toArray();
     }
 
@@ -112,7 +121,6 @@ final class Repeater {
         Request request = requests.addRequest(isAnnounce ? Kind.ANNOUNCE : Kind.VERIFY, routeId, bytes, start, end);
         request.tag = tag;
         request.sentTick = scheduler.tick;
-        request.repeatedTick = scheduler.tick;
         request.firstHost = host;
         recentRequests.addRequest(request);
         scheduler.activateRepeater(this);
@@ -216,7 +224,6 @@ final class Repeater {
     private void switchHost(int host) {
         preferredHost = host;
         switchScore = 0;
-        recentOverdueCount = 0;
         scheduler.switchCount++;
     }
 
@@ -232,19 +239,21 @@ final class Repeater {
         int host = Integer.bitCount(request.sentMask) == 1 && getAgeTicks(request) < DEADLINE_TICKS
                 ? findOtherHost(request.sentMask)
                 : NONE;
-        if (host == NONE
-                || hosts[host].getState() != HostState.SERVING
-                || !budget.takeRepetition(scheduler.tick, isStalled())) {
+        if (host == NONE || !mayRelieve(host, request.firstHost) || !budget.takeRepetition(scheduler.tick)) {
             return NONE;
         }
         scheduler.repetitionCount++;
-        request.repeatedTick = scheduler.tick;
         return host;
     }
 
-    /** An overloaded host is late too, but still answers or refuses as many requests as it gets. */
-    private boolean isStalled() {
-        return recentOverdueCount >= 1 && recentOverdueCount > OVERDUE_PER_ANSWER * recentAnswerCount;
+    /**
+     * Returns whether {@code host} may take work from {@code slowHost}. That work meets a cold cache, and so costs about three
+     * times as much. A host with a backlog therefore relieves only one that has stalled, or that the session has left.
+     */
+    private boolean mayRelieve(int host, int slowHost) {
+        boolean isStalled = scheduler.tick - answerTicks[slowHost] >= STALL_TICKS;
+        HostLoad maxLoad = isStalled || host == preferredHost ? HostLoad.BACKLOGGED : HostLoad.NORMAL;
+        return hosts[host].getState() == HostState.SERVING && hosts[host].getLoad().compareTo(maxLoad) <= 0;
     }
 
     private int getAgeTicks(Request request) {
@@ -254,8 +263,9 @@ final class Repeater {
     /** Takes the result of {@code host} for the tag that it was given. */
     void handleResult(int host, long id, Result result) {
         Request request = requests.findRequest(id);
-        recentAnswerCount +=
-                host == preferredHost && (isConclusive(result) || result.reason == Reason.OVERLOADED) ? 1 : 0;
+        if (isConclusive(result) || result.reason == Reason.OVERLOADED) {
+            answerTicks[host] = scheduler.tick;
+        }
         if (request != null) {
             request.pendingMask &= ~(1 << host);
             request.watchingMask |= isWatched(result) ? 1 << host : 0;
@@ -321,10 +331,7 @@ final class Repeater {
             completeRequest(request, host, result);
             return;
         }
-        if (result.reason == Reason.OVERLOADED) {
-            isCongested = true;
-            budget.recordRefusal(host != request.firstHost);
-        }
+        isCongested |= result.reason == Reason.OVERLOADED;
         Result held = request.heldResult;
         boolean isBest = held == null || request.heldHost == host || rankResult(result) > rankResult(held);
         Result best = isBest || held == null ? result : held;
@@ -348,18 +355,17 @@ final class Repeater {
     }
 
     private void scoreResult(Request request, int host) {
-        boolean isRepeated = request.sentMask != 1 << request.firstHost;
-        boolean isPrompt = scheduler.tick - request.repeatedTick < OVERDUE_TICKS;
-        if (isPrompt && (!isRepeated || host != request.firstHost)) {
-            budget.recordPromptResult();
-        }
         if (request.firstHost != preferredHost) {
             return;
         }
-        boolean isWin = host != preferredHost && (isPrompt || isStalled());
-        int change = !isRepeated ? (isPrompt ? -1 : 0) : isWin ? WIN_SCORE : -WIN_SCORE;
+        boolean isRepeated = request.sentMask != 1 << request.firstHost;
+        boolean isPrompt = getAgeTicks(request) < OVERDUE_TICKS;
+        int change = !isRepeated ? (isPrompt ? -1 : 0) : host != preferredHost ? WIN_SCORE : -WIN_SCORE;
         switchScore = Math.max(0, Math.min(SWITCH_SCORE, switchScore + change));
-        if (change > 0 && switchScore == SWITCH_SCORE && budget.takeSwitch(scheduler.tick)) {
+        if (change > 0
+                && switchScore == SWITCH_SCORE
+                && mayRelieve(host, preferredHost)
+                && budget.takeSwitch(scheduler.tick)) {
             switchHost(host);
         }
     }
@@ -429,30 +435,22 @@ final class Repeater {
     boolean hasWork() {
         return !recentRequests.isEmpty()
                 || !overdueRequests.isEmpty()
-                || !twiceOverdueRequests.isEmpty()
+                || !lateRequests.isEmpty()
                 || remainingScanCount > 0
                 || remainingGraceTicks > 0;
     }
 
     void advanceTick() {
-        recentOverdueCount /= 2;
-        recentAnswerCount /= 2;
         for (Request request; (request = recentRequests.pollRequest(scheduler.tick - OVERDUE_TICKS)) != null; ) {
             overdueRequests.addRequest(request);
-            recentOverdueCount += request.firstHost == preferredHost ? 1 : 0;
             isCongested = true;
-            int host = takeRepetition(request);
-            if (host != NONE) {
-                sendRequest(request, host);
-            }
+            repeatRequest(request);
         }
-        for (Request request; (request = overdueRequests.pollRequest(scheduler.tick - 2 * OVERDUE_TICKS)) != null; ) {
-            twiceOverdueRequests.addRequest(request);
-            if (request.firstHost == preferredHost && request.sentMask != 1 << preferredHost && !isStalled()) {
-                budget.recordSlowRepetition();
-            }
+        for (Request request; (request = overdueRequests.pollRequest(scheduler.tick - LATE_TICKS)) != null; ) {
+            lateRequests.addRequest(request);
+            repeatRequest(request);
         }
-        for (Request request; (request = twiceOverdueRequests.pollRequest(scheduler.tick - DEADLINE_TICKS)) != null; ) {
+        for (Request request; (request = lateRequests.pollRequest(scheduler.tick - DEADLINE_TICKS)) != null; ) {
             if (request.heldResult != null && !isUnanswered(request.heldResult)) {
                 completeRequest(request, request.heldHost, request.heldResult);
             }
@@ -464,6 +462,13 @@ final class Repeater {
         isCongested = false;
         if (remainingScanCount > 0) {
             moveRoutes(maxMoveCount);
+        }
+    }
+
+    private void repeatRequest(Request request) {
+        int host = takeRepetition(request);
+        if (host != NONE) {
+            sendRequest(request, host);
         }
     }
 

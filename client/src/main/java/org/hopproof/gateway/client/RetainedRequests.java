@@ -27,7 +27,6 @@ final class RetainedRequests {
         long routeId;
         int slot;
         int sentTick;
-        int repeatedTick;
         int firstHost;
         int sentMask;
         int pendingMask;

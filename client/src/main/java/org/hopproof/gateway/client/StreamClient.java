@@ -82,6 +82,7 @@ public final class StreamClient {
     private long handshakeBacklogBytes;
     private boolean isSecured;
     private boolean isServing;
+    private HostLoad load = HostLoad.NORMAL;
     private boolean isFlushScheduled;
     private int nextSessionId;
 
@@ -150,6 +151,11 @@ public final class StreamClient {
     /** Returns whether the host's last heartbeat said that it is ready and in contact with the federation. */
     public boolean isServing() {
         return isServing;
+    }
+
+    /** Returns the load in the host's last heartbeat. */
+    public HostLoad getLoad() {
+        return load;
     }
 
     /** Returns the time since the host last sent anything, without the pauses of this event loop. */
@@ -431,9 +437,14 @@ public final class StreamClient {
                 case Frames.WELCOME -> Frames.readGreeting(body.array(), body.readerIndex(), body.readableBytes());
                 case Frames.STALE_MARK -> handleStaleMark(body);
                 case Frames.ERROR -> disconnect(body.toString(UTF_8));
-                case Frames.HEARTBEAT -> isServing = (body.readByte() & Frames.SERVING_FLAG) != 0;
+                case Frames.HEARTBEAT -> handleHeartbeat(body.readByte());
                 default -> throw new CorruptedFrameException("frame type " + type + " is undefined");
             }
+        }
+
+        private void handleHeartbeat(int flags) {
+            isServing = (flags & Frames.SERVING_FLAG) != 0;
+            load = HostLoad.decodeFlags(flags);
         }
 
         private void handleStaleMark(ByteBuf body) {

@@ -31,6 +31,11 @@ class RepeaterHoldTest implements FailoverListener {
         }
 
         @Override
+        public HostLoad getLoad() {
+            return HostLoad.NORMAL;
+        }
+
+        @Override
         public void sendEncoded(boolean isAnnounce, long tag, long routeId, byte[] bytes, int start, int end) {
             pendingTags.add(tag);
             isWatching |= isAnnounce;

@@ -16,6 +16,7 @@ import org.hopproof.core.verdict.Verdict;
 import org.hopproof.gateway.client.Repeater.HostState;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -177,11 +178,43 @@ class RepeaterTest implements FailoverListener {
             host.delayMillis = isRefusing ? 1 : 70;
             host.reason = isRefusing ? Reason.OVERLOADED : Reason.NONE;
         }
-        runFor(5_000, 10);
+        // A host reports its backlog 60 to 90 ms after it has begun.
+        runFor(90, 10);
+        hosts.forEach(host -> host.load = isRefusing ? HostLoad.REFUSING : HostLoad.BACKLOGGED);
+        runFor(4_910, 10);
 
         assertThat(scheduler.repetitionCount).isBetween(1L, lastAsn / 40L);
         assertThat(scheduler.switchCount).isZero();
         hosts.forEach(host -> host.reason = Reason.NONE);
+        assertRoutesAreWatched();
+    }
+
+    /** The standby is overloaded by other sessions, and would still answer this one's repetitions at once. */
+    @ParameterizedTest
+    @CsvSource({"BACKLOGGED, false", "BACKLOGGED, true", "REFUSING, false", "REFUSING, true"})
+    void overloadedStandbyGetsNothingFromAHostThatAnswers(HostLoad load, boolean isRefusing) {
+        startHosts(2);
+        hosts.get(1).load = load;
+        hosts.get(0).reason = isRefusing ? Reason.OVERLOADED : Reason.NONE;
+        for (int step = 0; step < 300; step++) {
+            hosts.get(0).delayMillis = Math.min(80, 5 * step);
+            runFor(10, 10);
+        }
+
+        assertThat(hosts.get(1).requestCount).isZero();
+        hosts.get(0).reason = Reason.NONE;
+        assertRoutesAreWatched();
+    }
+
+    @Test
+    void refusingStandbyGetsNothingUntilTheFirstHostStopsServing() {
+        startHosts(2);
+        hosts.get(1).load = HostLoad.REFUSING;
+        hosts.get(0).isPaused = true;
+        runFor(600, 10);
+        assertThat(hosts.get(1).requestCount).isZero();
+
+        hosts.get(0).setState(HostState.OPEN);
         assertRoutesAreWatched();
     }
 
@@ -207,6 +240,7 @@ class RepeaterTest implements FailoverListener {
     void slowStandbyStillReplacesAPausedHost() {
         startHosts(2);
         hosts.get(1).delayMillis = 40;
+        hosts.get(1).load = HostLoad.BACKLOGGED;
         runFor(500, 10);
         hosts.get(0).isPaused = true;
         runFor(600, 10);
@@ -275,7 +309,7 @@ class RepeaterTest implements FailoverListener {
     }
 
     private void injectFault(SimulatedHost host, SplittableRandom random) {
-        switch (random.nextInt(11)) {
+        switch (random.nextInt(12)) {
             case 0 -> host.setState(HostState.DOWN);
             case 1 -> host.setState(HostState.OPEN);
             case 2 -> host.isPaused = true;
@@ -284,6 +318,7 @@ class RepeaterTest implements FailoverListener {
             case 5 -> host.reason = Reason.TIMEOUT;
             case 6 -> host.isSendQueueFull = true;
             case 7 -> epoch++;
+            case 8 -> host.load = HostLoad.values()[random.nextInt(HostLoad.values().length)];
             default -> repairHost(host);
         }
     }
@@ -293,6 +328,7 @@ class RepeaterTest implements FailoverListener {
         host.isSendQueueFull = false;
         host.reason = Reason.NONE;
         host.delayMillis = 5;
+        host.load = HostLoad.NORMAL;
         host.setState(HostState.SERVING);
     }
 }

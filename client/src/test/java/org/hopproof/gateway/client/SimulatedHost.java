@@ -32,6 +32,7 @@ final class SimulatedHost implements Repeater.Host {
     final Map<Long, Integer> watchedRoutes = new HashMap<>();
 
     HostState state = HostState.SERVING;
+    HostLoad load = HostLoad.NORMAL;
     boolean isPaused;
     int delayMillis = 5;
 
@@ -60,6 +61,11 @@ final class SimulatedHost implements Repeater.Host {
     @Override
     public HostState getState() {
         return state;
+    }
+
+    @Override
+    public HostLoad getLoad() {
+        return load;
     }
 
     @Override

@@ -32,6 +32,7 @@ final class RequestLoop {
     final EventLoop eventLoop;
     final LongSupplier nanoClock;
     final SessionScheduler scheduler;
+    final LoadMeter loadMeter;
 
     /** Scratch space, so that its memory does not grow with the sessions. */
     final Update update = new Update();
@@ -39,6 +40,7 @@ final class RequestLoop {
     final byte[] frame = new byte[Frames.HEADER_LENGTH + Frames.MAX_REQUEST_BODY_LENGTH];
     final ResultStage resultStage = new ResultStage();
     private final long sliceNanos;
+    private final Runnable loadListener;
     private byte[] batchFrames = {};
 
     private final Queue<Runnable> batches = new ConcurrentLinkedQueue<>();
@@ -49,11 +51,14 @@ final class RequestLoop {
     private boolean isInPass;
     private long passStartNanos;
 
-    RequestLoop(EventLoop eventLoop, boolean readsStreams, LongSupplier nanoClock) {
+    /** {@code loadListener} runs after each rise of the load. */
+    RequestLoop(EventLoop eventLoop, boolean readsStreams, LongSupplier nanoClock, Runnable loadListener) {
         sliceNanos = readsStreams ? SHARED_SLICE_NANOS : SLICE_NANOS;
         this.eventLoop = eventLoop;
         this.nanoClock = nanoClock;
+        this.loadListener = loadListener;
         scheduler = new SessionScheduler(nanoClock);
+        loadMeter = new LoadMeter(nanoClock.getAsLong());
     }
 
     /** A batch that throws does not keep the later ones from running. */
@@ -128,6 +133,9 @@ final class RequestLoop {
             }
             hasMoreWork = scheduler.runTurns((isBacklogged ? nanoClock.getAsLong() : passStartNanos) + sliceNanos);
             endBatches();
+            if (loadMeter.updateLoad(passStartNanos)) {
+                loadListener.run();
+            }
         } finally {
             isInPass = false;
             isScheduled.set(false);

@@ -23,6 +23,7 @@ import org.hopproof.core.verdict.Reason;
 import org.hopproof.core.verdict.Result;
 import org.hopproof.gateway.client.FrameDecoder;
 import org.hopproof.gateway.client.Frames;
+import org.hopproof.gateway.client.HostLoad;
 import org.hopproof.gateway.client.ResultCodec;
 import org.hopproof.net.Address;
 import org.hopproof.net.SocketTuning;
@@ -89,6 +90,7 @@ final class ServerConnection extends FrameDecoder {
 
     private boolean isAuthenticated;
     private boolean isReportedAsServing;
+    private HostLoad reportedLoad = HostLoad.NORMAL;
     private boolean isFailed;
     private int deniedCount;
     private long tickCount;
@@ -323,7 +325,7 @@ final class ServerConnection extends FrameDecoder {
 
     private boolean isHeartbeatDue() {
         return version > 1
-                ? tickCount % TICKS_PER_HEARTBEAT == 0 || isServing() != isReportedAsServing
+                ? tickCount % TICKS_PER_HEARTBEAT == 0 || isServing() != isReportedAsServing || hasLoadChanged()
                 : version == 1 && tickCount % TICKS_PER_SECOND == 0;
     }
 
@@ -335,7 +337,21 @@ final class ServerConnection extends FrameDecoder {
 
     private void writeHeartbeat() {
         isReportedAsServing = isServing();
-        Frames.writeHeartbeat(replies.getBuffer(), version, isReportedAsServing);
+        reportedLoad = isAuthenticated ? server.getLoad() : HostLoad.NORMAL;
+        Frames.writeHeartbeat(replies.getBuffer(), version, isReportedAsServing, reportedLoad);
+    }
+
+    @Override
+    public void userEventTriggered(ChannelHandlerContext context, Object event) {
+        if (event instanceof HostLoad && !isFailed && hasLoadChanged()) {
+            writeHeartbeat();
+            replies.flush();
+        }
+        context.fireUserEventTriggered(event);
+    }
+
+    private boolean hasLoadChanged() {
+        return isAuthenticated && version > 1 && server.getLoad() != reportedLoad;
     }
 
     private void closeWithError(String cause) {

@@ -39,6 +39,7 @@ final class ServerSession extends SessionScheduler.Client {
     private final int partition;
     private final FrameQueue waitingFrames;
     private long maxWaitingRouteId;
+    private int pendingCount;
     private @Nullable Requests requests;
     private @Nullable WatchedRoutes routes;
     private @Nullable RefusedRoutes refusedRoutes;
@@ -51,6 +52,20 @@ final class ServerSession extends SessionScheduler.Client {
         this.partition = partition;
         loop = group.loop;
         waitingFrames = new FrameQueue(group.allocator, group.flow::addQueuedBytes);
+    }
+
+    /** Precedes the beginning or the queueing of each frame. */
+    void recordArrival(int type) {
+        if (type != Frames.WITHDRAW) {
+            pendingCount++;
+            loop.loadMeter.recordRequest();
+        }
+    }
+
+    private void writeResult(int type, int requestId, long routeId, Result result) {
+        pendingCount--;
+        loop.loadMeter.recordResult(result.reason == Reason.OVERLOADED);
+        group.writeFrame(type, id, requestId, routeId, result);
     }
 
     /** Parses the frame from {@code start} to {@code end}, and passes it to the verifier. */
@@ -101,14 +116,14 @@ final class ServerSession extends SessionScheduler.Client {
             beginRequest(frames, start, end, arrivalMillis);
         } else if (frames[start] == Frames.VERIFY) {
             getRequests().session.countRefusal(false);
-            group.writeFrame(Frames.RESULT, id, requestId, 0, OVERLOADED);
+            writeResult(Frames.RESULT, requestId, 0, OVERLOADED);
         } else {
             long routeId = readRouteId(frames, start);
             // The changes of the replaced route would otherwise be taken for those of this one.
             getRoutes().withdraw(routeId, arrivalMillis);
             getRoutes().session.countRefusal(true);
             getRefusedRoutes().addRoute(frames, start, end, loop.frame);
-            group.writeFrame(Frames.ROUTE_RESULT, id, requestId, routeId, OVERLOADED);
+            writeResult(Frames.ROUTE_RESULT, requestId, routeId, OVERLOADED);
         }
     }
 
@@ -120,7 +135,7 @@ final class ServerSession extends SessionScheduler.Client {
                     .getBatchSession(arrivalMillis)
                     .verify(requestId, loop.update, UpdateCodec.isEvidenceRequested(frames, body + 8));
         } else {
-            group.writeFrame(Frames.RESULT, id, requestId, 0, Result.refuse(Reason.MALFORMED_PATH, error));
+            writeResult(Frames.RESULT, requestId, 0, Result.refuse(Reason.MALFORMED_PATH, error));
         }
     }
 
@@ -137,7 +152,7 @@ final class ServerSession extends SessionScheduler.Client {
 
     private void writeRouteResult(long requestId, long routeId, Result result) {
         if (requestId >= 0) {
-            group.writeFrame(Frames.ROUTE_RESULT, id, (int) requestId, routeId, result);
+            writeResult(Frames.ROUTE_RESULT, (int) requestId, routeId, result);
         } else if (requestId == RETRY
                 && (result.reason != Reason.OVERLOADED || result.detail != null || result.leakProven)) {
             group.writeFrame(Frames.VERDICT_CHANGE, id, 0, routeId, result);
@@ -240,6 +255,7 @@ final class ServerSession extends SessionScheduler.Client {
         if (routes != null) {
             routes.session.close();
         }
+        loop.loadMeter.removeRequests(pendingCount);
     }
 
     /** A verifier session and its listener. */
@@ -286,7 +302,7 @@ final class ServerSession extends SessionScheduler.Client {
         @Override
         public void onVerdict(long requestId, Result result) {
             refundIfCached();
-            group.writeFrame(Frames.RESULT, id, (int) requestId, 0, result);
+            writeResult(Frames.RESULT, (int) requestId, 0, result);
         }
     }
 

@@ -69,11 +69,15 @@ final class SessionGroup {
             } else if (Frames.getType(header) == Frames.CLOSE) {
                 loop.endBatches();
                 sessions.remove(sessionId).close();
-            } else if (mayBegin) {
-                loop.scheduler.countBegunRequest();
-                sessions.get(sessionId).beginRequest(frames, start, end, arrivalMillis);
             } else {
-                sessions.get(sessionId).queueRequest(frames, start, end, arrivalMillis, isShortOfMemory);
+                ServerSession session = sessions.get(sessionId);
+                session.recordArrival(Frames.getType(header));
+                if (mayBegin) {
+                    loop.scheduler.countBegunRequest();
+                    session.beginRequest(frames, start, end, arrivalMillis);
+                } else {
+                    session.queueRequest(frames, start, end, arrivalMillis, isShortOfMemory);
+                }
             }
         }
     }

@@ -9,12 +9,14 @@ import io.netty.handler.ssl.SslContext;
 import io.netty.util.concurrent.ImmediateEventExecutor;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongSupplier;
+import org.hopproof.gateway.client.HostLoad;
 import org.hopproof.net.Address;
 import org.hopproof.net.Identity;
 import org.hopproof.net.PinnedTls;
@@ -134,7 +136,22 @@ public final class StreamServer implements AutoCloseable {
 
     RequestLoop getRequestLoop(EventLoop verifierLoop) {
         return requestLoops.computeIfAbsent(
-                verifierLoop, loop -> new RequestLoop(loop, streamLoops.contains(loop), nanoClock));
+                verifierLoop, loop -> new RequestLoop(loop, streamLoops.contains(loop), nanoClock, this::announceLoad));
+    }
+
+    /** Returns the highest load of the verifier loops. */
+    HostLoad getLoad() {
+        long nowNanos = nanoClock.getAsLong();
+        return requestLoops.values().stream()
+                .map(loop -> loop.loadMeter.getLoad(nowNanos))
+                .max(Comparator.naturalOrder())
+                .orElse(HostLoad.NORMAL);
+    }
+
+    /** A client repeats its requests after 50 ms, so a rise cannot wait for the next heartbeat. */
+    private void announceLoad() {
+        HostLoad load = getLoad();
+        connections.forEach(channel -> channel.pipeline().fireUserEventTriggered(load));
     }
 
     /** Stops listening and closes every connection. */

@@ -13,7 +13,7 @@ class RequestLoopTest {
     void runsLaterBatchesInOrderAfterOneHasThrown() throws InterruptedException {
         BlockingQueue<Integer> finished = new LinkedBlockingQueue<>();
         try (Transport transport = new Transport("test-queue", 1, Transport.Interceptor.NONE)) {
-            RequestLoop loop = new RequestLoop(transport.getNextEventLoop(), true, System::nanoTime);
+            RequestLoop loop = new RequestLoop(transport.getNextEventLoop(), true, System::nanoTime, () -> {});
             for (int round = 0; round < 3; round++) {
                 loop.addBatch(() -> {
                     throw new OutOfMemoryError("a planted failure");

@@ -6,6 +6,7 @@ import static org.hopproof.net.Polling.waitUntil;
 import io.netty.channel.EventLoop;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
@@ -16,6 +17,7 @@ import org.hopproof.core.path.Role;
 import org.hopproof.core.path.Update;
 import org.hopproof.core.verdict.Reason;
 import org.hopproof.core.verdict.Result;
+import org.hopproof.gateway.client.HostLoad;
 import org.hopproof.gateway.client.StreamClient;
 import org.hopproof.gateway.client.StreamListener;
 import org.hopproof.gateway.client.StreamSession;
@@ -82,12 +84,7 @@ class StreamOverloadTest implements StreamListener {
         CompletableFuture<Void> arrived = new CompletableFuture<>();
         fixture.transport.getEventLoops().forEach(verifierLoop -> verifierLoop.execute(arrived::join));
         StreamClient started = loop.submit(() -> {
-                    StreamClient client = new StreamClient(
-                            transport,
-                            loop,
-                            fixture.server.getAddress(),
-                            StreamFixture.IDENTITY.getFingerprint(),
-                            Duration.ofMinutes(2));
+                    StreamClient client = createClient(fixture, transport, loop);
                     sendRequests(client.openSession(1, "secret-1", this));
                     return client;
                 })
@@ -98,6 +95,15 @@ class StreamOverloadTest implements StreamListener {
             arrived.complete(null);
         }
         return started;
+    }
+
+    private static StreamClient createClient(StreamFixture fixture, Transport transport, EventLoop loop) {
+        return new StreamClient(
+                transport,
+                loop,
+                fixture.server.getAddress(),
+                StreamFixture.IDENTITY.getFingerprint(),
+                Duration.ofMinutes(2));
     }
 
     private static Transport createTransport() {
@@ -120,6 +126,29 @@ class StreamOverloadTest implements StreamListener {
             waitUntil(() -> fixture.server.refusedRouteBudget.getTotalBytes() == 0);
             assertThat(errorCount.get()).isZero();
             assertThat(verifier.invalidateRoutes(0)).as("watched routes").isEqualTo(expectedAsns.size());
+        }
+    }
+
+    @Test
+    void heartbeatReportsABacklogUntilItsSessionEnds() throws Exception {
+        try (var transport = createTransport();
+                var fixture = new StreamFixture(StreamLimits.DEFAULT, transport)) {
+            EventLoop loop = transport.getNextEventLoop();
+            StreamClient client = loop.submit(() -> createClient(fixture, transport, loop)).get();
+            for (HostLoad expected : List.of(HostLoad.BACKLOGGED, HostLoad.NORMAL)) {
+                int asn = expected == HostLoad.NORMAL ? FIRST_ASN : ScriptedVerifier.SILENT_ASN;
+                StreamSession session =
+                        loop.submit(() -> client.openSession(1, "secret-1", this)).get();
+                waitUntil(() -> loop.submit(() -> {
+                            fixture.clockNanos.addAndGet(TimeUnit.MILLISECONDS.toNanos(40));
+                            for (int count = 0; count < 200; count++) {
+                                session.verify(0, Update.of(Role.PROVIDER, asn), false);
+                            }
+                            return client.getLoad() == expected;
+                        })
+                        .get());
+                loop.execute(session::close);
+            }
         }
     }
 
