@@ -11,6 +11,7 @@ import org.hopproof.core.path.Asn;
 import org.hopproof.core.path.Update;
 import org.hopproof.lab.topology.UpdatePlan;
 import org.hopproof.lab.workload.ChangeInspector;
+import org.hopproof.lab.workload.LoadReport;
 import org.hopproof.lab.workload.ResultInspector;
 import org.hopproof.lab.workload.Workload.Operation;
 
@@ -23,6 +24,16 @@ final class TransitFailure {
     private static final int WATCHED_ROUTE_COUNT = 5_000_000;
     private static final int ROUTER_COUNT = 200;
     private static final int LOADING_RATE = 500_000;
+
+    /** On hundreds of hosts, the failure of the tables above would be over in a tenth of a second. */
+    private static final int MIN_HOST_ROUTE_COUNT = 250_000;
+
+    private static final int MIN_HOST_LOADING_RATE = 20_000;
+    private static final int MAX_SAMPLED_TABLE_SIZE = 2_000;
+
+    /** Between two rounds. A route that is replaced before its deadline may get no verdict, which would count as a miss. */
+    private static final double ROUND_GAP_SECONDS = LoadReport.DEADLINE_NANOS / 1e9;
+
     private static final int MIN_LOADING_RATE = 2_000;
     private static final int MIN_TABLE_SIZE = 20;
     private static final int HUNTING_ROUND_COUNT = 2;
@@ -75,21 +86,22 @@ final class TransitFailure {
         int[] routers = IntStream.of(run.takeRouters(run.scaleToTopology(ROUTER_COUNT) + 1))
                 .filter(index -> index != failed)
                 .toArray();
-        int tableSize =
-                Math.max(MIN_TABLE_SIZE, run.scaleToTopology(WATCHED_ROUTE_COUNT) / Math.max(1, routers.length));
+        int routeCount = scaleToFederation(WATCHED_ROUTE_COUNT, MIN_HOST_ROUTE_COUNT);
+        int tableSize = Math.max(MIN_TABLE_SIZE, routeCount / Math.max(1, routers.length));
         int[] localRouters = run.keepLocal(routers);
         Plans plans = planUpdates(localRouters, tableSize);
         // Every worker of a deployment derives the same schedule, from the same sample of the routers.
         int[] sampledRouters =
                 run.context.isDistributed() ? Arrays.copyOf(routers, Math.min(routers.length, ROUTER_COUNT)) : routers;
-        Plans sample = run.context.isDistributed() ? planUpdates(sampledRouters, tableSize) : plans;
+        int sampledTableSize = run.context.isDistributed() ? Math.min(tableSize, MAX_SAMPLED_TABLE_SIZE) : tableSize;
+        Plans sample = run.context.isDistributed() ? planUpdates(sampledRouters, sampledTableSize) : plans;
         if (sample.backups().getSize() == 0) {
             throw new BadInputException("no route through " + Asn.format(run.topology.getAsn(failed))
                     + ", the member with the most customers, has a backup path");
         }
-        double scale = (double) routers.length / sampledRouters.length;
-        double loadingSeconds =
-                scale * sample.tables().getSize() / Math.max(MIN_LOADING_RATE, run.scaleToTopology(LOADING_RATE));
+        double scale = (double) routers.length * tableSize / sampledRouters.length / sampledTableSize;
+        int loadingRate = Math.max(MIN_LOADING_RATE, scaleToFederation(LOADING_RATE, MIN_HOST_LOADING_RATE));
+        double loadingSeconds = scale * sample.tables().getSize() / loadingRate;
         Traffic loading = Traffic.ofPrefixes("tables", plans.tables(), Operation.ANNOUNCE, 0, loadingSeconds);
         Phase loadingPhase = new Phase(run.withoutFaults(), name + ", loading", List.of(loading));
         loadingPhase.sums.put("routers", (long) localRouters.length);
@@ -109,6 +121,11 @@ final class TransitFailure {
         };
     }
 
+    private int scaleToFederation(int totalValue, int minHostValue) {
+        long hostsValue = (long) minHostValue * run.cluster.getHostCount();
+        return run.scaleToTopology((int) Math.min(Integer.MAX_VALUE, Math.max(totalValue, hostsValue)));
+    }
+
     /** The rounds follow each other. The withdrawals are spread over the last. */
     private static List<Traffic> scheduleFailure(Plans plans, Plans sample, double secondsPerUpdate) {
         List<String> names = List.of("path hunting", "second path hunting", "backup paths");
@@ -116,7 +133,7 @@ final class TransitFailure {
         double startSeconds = 0;
         double seconds = 0;
         for (int round = 0; round <= HUNTING_ROUND_COUNT; round++) {
-            startSeconds += seconds;
+            startSeconds += seconds > 0 ? seconds + ROUND_GAP_SECONDS : 0;
             seconds =
                     secondsPerUpdate * sample.listAnnouncements().get(round + 1).getSize();
             if (seconds > 0) {

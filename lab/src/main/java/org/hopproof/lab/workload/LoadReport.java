@@ -56,7 +56,7 @@ public final class LoadReport {
         boolean isDecidedInTime = isInTime && result.verdict.isDecided();
         answeredInTimeCount += isInTime ? 1 : 0;
         decidedInTimeCount += isDecidedInTime ? 1 : 0;
-        timeline.recordResult(dueNanos, !isDecidedInTime, result.reason);
+        timeline.recordResult(dueNanos, !isDecidedInTime, result);
         elapsedNanos = dueNanos + latencyNanos;
         router.resultCount++;
         router.missCount += isDecidedInTime ? 0 : 1;

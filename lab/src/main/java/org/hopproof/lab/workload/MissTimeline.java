@@ -8,12 +8,16 @@ import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.hopproof.core.Labels;
 import org.hopproof.core.verdict.Reason;
+import org.hopproof.core.verdict.Result;
 
 /** The results of a run and the causes of its misses, in intervals of 50 ms of their scheduled time. Not thread-safe. */
 public final class MissTimeline {
     private static final int INTERVAL_MILLIS = 50;
     private static final int REPORTED_INTERVAL_MILLIS = 100;
     private static final Reason[] REASONS = Reason.values();
+
+    /** Stands for every decided verdict, which can only be late. A refusal without a reason is that of a replaced route. */
+    private static final Reason LATE = Reason.ROUTE_LEAK;
 
     /** An interval belongs to an outage if more than one in this many of its updates missed. */
     private static final int OUTAGE_DIVISOR = 10;
@@ -32,12 +36,12 @@ public final class MissTimeline {
     /** By interval, then by the ordinal of the reason. */
     private int[] missCounts = new int[resultCounts.length * REASONS.length];
 
-    /** Returns the name of a miss with {@code reason}. A decided verdict can only be late. */
     private static String formatCause(Reason reason) {
-        return reason == Reason.NONE || reason == Reason.ROUTE_LEAK ? "late" : Labels.format(reason);
+        return reason == LATE ? "late" : reason == Reason.NONE ? "replaced" : Labels.format(reason);
     }
 
-    void recordResult(long dueNanos, boolean isMiss, Reason reason) {
+    void recordResult(long dueNanos, boolean isMiss, Result result) {
+        Reason reason = result.verdict.isDecided() ? LATE : result.reason;
         int interval = (int) (dueNanos / (INTERVAL_MILLIS * 1_000_000L));
         if (interval >= resultCounts.length) {
             resize(2 * interval);
