@@ -26,7 +26,7 @@ final class DeferredRoutes {
 
     private final ByteBufAllocator allocator;
 
-    /** Each entry is a route id (8), the length of its update (4) and the update. */
+    /** Each entry is a route id (8), the length of its update (4) and the update, which is empty with a {@link RouteSource}. */
     private final ArrayDeque<ByteBuf> pages = new ArrayDeque<>();
 
     /** The ids between the first and the last entry's that have since been announced again or withdrawn. */

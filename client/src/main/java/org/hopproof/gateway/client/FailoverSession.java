@@ -96,7 +96,7 @@ public final class FailoverSession {
         }
     }
 
-    private final class HostListener implements StreamListener {
+    private final class HostListener implements FailoverListener {
         private final int host;
 
         HostListener(int host) {
@@ -111,6 +111,11 @@ public final class FailoverSession {
         @Override
         public void onVerdictChange(long routeId, Result result) {
             requireNonNull(repeater).handleChange(host, routeId, result);
+        }
+
+        @Override
+        public void readRoute(long routeId, Update update) {
+            listener.readRoute(routeId, update);
         }
 
         @Override

@@ -1,7 +1,7 @@
 package org.hopproof.gateway.client;
 
 /*
- *             a period has more than MAX_REFUSAL_COUNT refusals
+ *             a refusal while the connection has too many
  *   UNLIMITED ------------------------------------------------------------------> LIMITED
  *             <---- for a second, no route has exceeded the window or waited ------------------
  *
@@ -12,14 +12,8 @@ package org.hopproof.gateway.client;
  */
 /** The number of one session's announcements that may be unanswered. A period is a tick of the client. Not thread-safe. */
 final class SendWindow {
-    /** 40,000 a second, which take the node under 2% of a core. */
-    static final int MAX_REFUSAL_COUNT = 2_000;
-
-    /** Also the window of the deferred routes, which thus leave the node's queue short for other sessions. */
-    static final int MIN_WINDOW = 2_048;
-
     /** Consecutive routes share their paths and their pages at the node, so every third route would cost it far more than a third. */
-    private static final int MIN_RUN_LENGTH = 512;
+    private static final int MAX_RUN_LENGTH = 512;
 
     /** The limits of the span, in periods, and its growth in a period without refusals. */
     private static final double MIN_SPAN = 0.4;
@@ -29,6 +23,7 @@ final class SendWindow {
 
     private static final int QUIET_TICKS = 20;
 
+    private final FloodDetector detector;
     private int pendingCount;
     private int periodTick;
     private int servedCount;
@@ -39,6 +34,10 @@ final class SendWindow {
     private boolean isLimited;
     private boolean isInRun;
     private int lastFullTick;
+
+    SendWindow(FloodDetector detector) {
+        this.detector = detector;
+    }
 
     boolean isLimited() {
         return isLimited;
@@ -53,10 +52,22 @@ final class SendWindow {
         pendingCount--;
         if (!isOverloaded) {
             servedCount++;
-        } else if (++refusedCount > MAX_REFUSAL_COUNT) {
+            return;
+        }
+        refusedCount++;
+        if (detector.recordRefusal(tick)) {
+            if (!isLimited) {
+                detector.limitedWindows.add(this);
+            }
             isLimited = true;
             lastFullTick = tick;
         }
+    }
+
+    /** Ends the limit after a quiet second. Returns whether it has ended. */
+    boolean expireLimit(int tick) {
+        isLimited = tick - lastFullTick <= QUIET_TICKS;
+        return !isLimited;
     }
 
     private void advanceTo(int tick) {
@@ -66,24 +77,28 @@ final class SendWindow {
             periodTick = tick;
             servedCount = 0;
             refusedCount = 0;
-            isLimited &= tick - lastFullTick <= QUIET_TICKS;
         }
     }
 
     /** Returns whether a new route fits the window. Refusals narrow it, or they would make room for more of their kind. */
     boolean admitRoute(int tick) {
         advanceTo(tick);
-        int window = MIN_WINDOW + Math.max(0, (int) (span * Math.max(previousServedCount, servedCount)) - refusedCount);
-        isInRun = window - pendingCount >= (isInRun ? 1 : MIN_RUN_LENGTH);
+        int window = detector.getBaseWindow() + (int) (span * Math.max(previousServedCount, servedCount));
+        isInRun = window - refusedCount - pendingCount >= (isInRun ? 1 : getRunLength(window));
         lastFullTick = isInRun ? lastFullTick : tick;
         return isInRun;
     }
 
-    /** Returns how many deferred routes may be sent. The window stays in force. */
+    /** Returns how many deferred routes may be sent. They get only the base window, and so leave the node's queue short. The limit stays in force. */
     int countSpareRoutes(int tick) {
         advanceTo(tick);
         lastFullTick = tick;
-        int count = MIN_WINDOW - refusedCount - pendingCount;
-        return count >= MIN_RUN_LENGTH ? count : 0;
+        int window = detector.getBaseWindow();
+        int count = window - refusedCount - pendingCount;
+        return count >= getRunLength(window) ? count : 0;
+    }
+
+    private static int getRunLength(int window) {
+        return Math.min(MAX_RUN_LENGTH, window / 4);
     }
 }

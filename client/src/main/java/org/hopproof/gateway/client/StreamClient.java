@@ -43,8 +43,9 @@ import org.jspecify.annotations.Nullable;
  * connection has ended, as {@code timeout} when the node does not reply, and as {@code overloaded} when the node does
  * not read. It never reconnects.
  *
- * <p>While the node refuses a flood of a session's routes, the client refuses those beyond its {@link SendWindow} itself. It sends
- * them later, and their verdicts arrive as changes, like those of the routes that the node has refused.
+ * <p>While the node refuses a flood of routes, the client refuses those beyond a session's {@link SendWindow} itself. It sends
+ * them later, and their verdicts arrive as changes, like those of the routes that the node has refused. The same holds for new
+ * routes while the node does not read.
  *
  * <p>The constructor and every method must be called on one event loop. {@link VerifyClient} is the thread-safe facade.
  */
@@ -63,6 +64,7 @@ public final class StreamClient {
     /** The node's own result for a route that stays watched. */
     private static final Result DEFERRED = Result.refuse(Reason.OVERLOADED, null);
 
+    final FloodDetector floodDetector = new FloodDetector();
     private final Address address;
     private final Channel channel;
     private final Future<?> ticker;
@@ -70,6 +72,7 @@ public final class StreamClient {
     private final Int2ObjectOpenHashMap<StreamSession> sessions = new Int2ObjectOpenHashMap<>();
     private final PendingRequests pending = new PendingRequests(sessions);
     private final Set<StreamSession> deferringSessions = new HashSet<>();
+    private final Update deferredUpdate = new Update();
     private final Runnable flushTask = this::runScheduledFlush;
 
     /** Full buffers that wait for the TLS handshake. The channel counts unsent bytes only after it. */
@@ -170,12 +173,11 @@ public final class StreamClient {
 
     void sendRequest(StreamSession session, int type, long tag, long routeId, Update update, boolean withEvidence) {
         String problem = UpdateCodec.checkSize(update);
-        Result refusal = problem == null ? findRefusal(session) : Result.refuse(Reason.MALFORMED_PATH, problem);
-        if (refusal != null) {
-            refuseRequest(session, type, tag, routeId, refusal);
+        if (problem != null) {
+            refuseRequest(session, type, tag, routeId, Result.refuse(Reason.MALFORMED_PATH, problem));
             return;
         }
-        if (session.window.isLimited()) {
+        if (session.window.isLimited() || findRefusal(session) != null) {
             byte[] bytes = UpdateCodec.encodeUpdate(update, withEvidence);
             sendEncoded(session, type, tag, routeId, bytes, 0, bytes.length);
             return;
@@ -187,22 +189,23 @@ public final class StreamClient {
 
     void sendEncoded(StreamSession session, int type, long tag, long routeId, byte[] bytes, int start, int end) {
         Result refusal = findRefusal(session);
-        if (refusal != null) {
-            refuseRequest(session, type, tag, routeId, refusal);
-            return;
-        }
         if (type == Frames.ANNOUNCE
-                && isBeyondWindow(session, routeId)
+                && mustDefer(session, routeId, refusal)
                 && deferRoute(session, routeId, bytes, start, end)) {
             session.listener.onResult(tag, DEFERRED);
+        } else if (refusal != null) {
+            refuseRequest(session, type, tag, routeId, refusal);
         } else {
             writeIfFull(beginRequest(session, type, tag, routeId, end - start).writeBytes(bytes, start, end - start));
         }
     }
 
-    /** Only a route that replaces none may be refused here, or the node's results for the earlier one would follow the refusal. */
-    private boolean isBeyondWindow(StreamSession session, long routeId) {
-        return session.window.isLimited() && !session.window.admitRoute(tick) && routeId > session.maxRouteId;
+    /** Only a route that replaces none may be deferred, or the node's results for the earlier one would follow the refusal. */
+    private boolean mustDefer(StreamSession session, long routeId, @Nullable Result refusal) {
+        boolean isBlocked = refusal == null
+                ? session.window.isLimited() && !session.window.admitRoute(tick)
+                : refusal.reason == Reason.OVERLOADED;
+        return isBlocked && routeId > session.maxRouteId;
     }
 
     private boolean deferRoute(StreamSession session, long routeId, byte[] bytes, int start, int end) {
@@ -210,7 +213,7 @@ public final class StreamClient {
             session.deferredRoutes = new DeferredRoutes(channel.alloc());
             deferringSessions.add(session);
         }
-        boolean isDeferred = session.deferredRoutes.addRoute(routeId, bytes, start, end);
+        boolean isDeferred = session.deferredRoutes.addRoute(routeId, bytes, start, session.routeSource == null ? end : start);
         session.maxRouteId = isDeferred ? routeId : session.maxRouteId;
         return isDeferred;
     }
@@ -219,13 +222,23 @@ public final class StreamClient {
     private boolean sendDeferredRoutes(StreamSession session) {
         DeferredRoutes routes = Objects.requireNonNull(session.deferredRoutes);
         int spareCount = session.window.countSpareRoutes(tick);
-        routes.sendRoutes(findRefusal(session) == null ? spareCount : 0, (routeId, update) -> {
-            int requestId = pending.skipId();
-            writeIfFull(beginFrame(session, Frames.ANNOUNCE, requestId, routeId, update.readableBytes())
-                    .writeBytes(update));
-        });
+        routes.sendRoutes(findRefusal(session) == null ? spareCount : 0, (routeId, update) -> sendDeferredRoute(session, routeId, update));
         session.deferredRoutes = routes.isEmpty() ? null : routes;
         return routes.isEmpty();
+    }
+
+    private void sendDeferredRoute(StreamSession session, long routeId, ByteBuf copy) {
+        if (session.routeSource == null) {
+            writeIfFull(beginFrame(session, Frames.ANNOUNCE, pending.skipId(), routeId, copy.readableBytes())
+                    .writeBytes(copy));
+            return;
+        }
+        deferredUpdate.clear();
+        session.routeSource.readRoute(routeId, deferredUpdate);
+        ByteBuf buffer = beginFrame(
+                session, Frames.ANNOUNCE, pending.skipId(), routeId, UpdateCodec.computeLength(deferredUpdate));
+        UpdateCodec.writeUpdate(buffer, deferredUpdate, false);
+        writeIfFull(buffer);
     }
 
     private void dropDeferredRoutes(StreamSession session) {
@@ -343,6 +356,7 @@ public final class StreamClient {
 
     private void advanceTick() {
         tick++;
+        floodDetector.expireLimits(tick);
         deferringSessions.removeIf(this::sendDeferredRoutes);
         pending.completeUntilTick(tick - timeoutTicks, timedOut);
         int silenceTicks = Math.max(MIN_SILENCE_TICKS, timeoutTicks);

@@ -12,7 +12,8 @@ import org.jspecify.annotations.Nullable;
 public final class StreamSession {
     final int id;
     final StreamListener listener;
-    final SendWindow window = new SendWindow();
+    final @Nullable RouteSource routeSource;
+    final SendWindow window;
     final CompletableFuture<Void> opened = new CompletableFuture<>();
 
     /** The result of every request once the session is closed or denied. */
@@ -37,6 +38,8 @@ public final class StreamSession {
         this.client = client;
         this.id = id;
         this.listener = listener;
+        routeSource = listener instanceof RouteSource source ? source : null;
+        window = new SendWindow(client.floodDetector);
     }
 
     /** Precedes each announcement or withdrawal of {@code routeId} that is sent at once. */

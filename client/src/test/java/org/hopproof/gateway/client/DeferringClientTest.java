@@ -23,7 +23,8 @@ import org.hopproof.net.Address;
 import org.hopproof.net.Identity;
 import org.hopproof.net.PinnedTls;
 import org.hopproof.net.Transport;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Each map has, by route id, the ASN of the route's path. An announcement's tag is its route id. */
 class DeferringClientTest implements StreamListener {
@@ -33,6 +34,7 @@ class DeferringClientTest implements StreamListener {
     private final Map<Long, Integer> watchedRoutes = new ConcurrentHashMap<>();
     private final Map<Long, Integer> verifiedRoutes = new ConcurrentHashMap<>();
     private final AtomicInteger resultCount = new AtomicInteger();
+    private final AtomicInteger readCount = new AtomicInteger();
     private final AtomicInteger deferredCount = new AtomicInteger();
 
     private final class EchoingNode extends FrameDecoder {
@@ -86,7 +88,7 @@ class DeferringClientTest implements StreamListener {
 
     /** Reports refusals in the client's first tick, and then exceeds the resulting window. */
     private void sendFlood(StreamSession session) {
-        for (int count = 0; count <= SendWindow.MAX_REFUSAL_COUNT; count++) {
+        for (int count = 0; count <= FloodDetector.MAX_REFUSAL_COUNT; count++) {
             session.window.recordAnnouncement();
             session.window.recordResult(true, 0);
         }
@@ -100,8 +102,27 @@ class DeferringClientTest implements StreamListener {
         }
     }
 
-    @Test
-    void deferredRoutesReachTheNodeUnlessTheyAreReplacedOrWithdrawn() throws Exception {
+    private final class TableListener implements FailoverListener {
+        @Override
+        public void onResult(long routeId, Result result) {
+            DeferringClientTest.this.onResult(routeId, result);
+        }
+
+        @Override
+        public void onVerdictChange(long routeId, Result result) {
+            DeferringClientTest.this.onVerdictChange(routeId, result);
+        }
+
+        @Override
+        public void readRoute(long routeId, Update update) {
+            update.addAsn(expectedRoutes.get(routeId));
+            readCount.incrementAndGet();
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void deferredRoutesReachTheNodeUnlessTheyAreReplacedOrWithdrawn(boolean hasTable) throws Exception {
         Identity identity = Identity.generate();
         SslContext tls = PinnedTls.createServerContext(identity, null);
         try (Transport transport = new Transport("test", 1, Transport.Interceptor.NONE)) {
@@ -114,7 +135,7 @@ class DeferringClientTest implements StreamListener {
             StreamSession session = loop.submit(() -> {
                         StreamSession opened = new StreamClient(
                                         transport, loop, address, identity.getFingerprint(), Duration.ofMinutes(2))
-                                .openSession(1, "", this);
+                                .openSession(1, "", hasTable ? new TableListener() : this);
                         sendFlood(opened);
                         return opened;
                     })
@@ -123,6 +144,7 @@ class DeferringClientTest implements StreamListener {
             waitUntil(() -> loop.submit(() -> session.deferredRoutes == null).get());
             waitUntil(() -> verifiedRoutes.entrySet().containsAll(expectedRoutes.entrySet()));
             assertThat(deferredCount.get()).isPositive();
+            assertThat(readCount.get() > 0).isEqualTo(hasTable);
             assertThat(resultCount.get()).isEqualTo(ROUTE_COUNT + ROUTE_COUNT / 10);
             assertThat(watchedRoutes).isEqualTo(expectedRoutes);
         }

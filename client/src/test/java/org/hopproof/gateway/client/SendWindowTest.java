@@ -11,7 +11,8 @@ class SendWindowTest {
     private static final int TICK_MILLIS = 50;
     private static final double REFUSAL_COST = 0.4;
 
-    private final SendWindow window = new SendWindow();
+    private final FloodDetector detector = new FloodDetector();
+    private final SendWindow window = new SendWindow(detector);
     private long nowMillis;
     private long deferredCount;
     private int queueMillis = 30;
@@ -24,6 +25,7 @@ class SendWindowTest {
         for (long endMillis = nowMillis + millis; nowMillis < endMillis; nowMillis++) {
             int sentCount = 0;
             int tick = (int) (nowMillis / TICK_MILLIS);
+            detector.expireLimits(tick);
             while (sentCount < offeredRate && (!window.isLimited() || window.admitRoute(tick))) {
                 window.recordAnnouncement();
                 sentCount++;

@@ -9,6 +9,7 @@ import io.netty.channel.EventLoop;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CountDownLatch;
@@ -256,6 +257,31 @@ class StreamClientTest implements StreamListener {
         for (int count = 0; count < acceptedCount; count++) {
             assertThat(events.poll(60, TimeUnit.SECONDS).result().verdict).isEqualTo(Verdict.VALID);
         }
+    }
+
+    @Test
+    void newRoutesThatAreRefusedPast64MebibytesStillGetTheirVerdicts() throws Exception {
+        int routeCount = 70 * 1024;
+        Update update = Update.of(Role.PROVIDER, IntStream.range(1000, 1250).toArray());
+        // The handshake cannot start before this task ends.
+        loop.execute(() -> {
+            StreamSession session = createClient(StreamFixture.IDENTITY.getFingerprint(), LONG_TIMEOUT)
+                    .openSession(1, "secret-1", this);
+            for (int routeId = 0; routeId < routeCount; routeId++) {
+                session.announce(routeId, routeId, update);
+            }
+        });
+
+        BitSet undecidedIds = new BitSet();
+        undecidedIds.set(0, routeCount);
+        int refusedCount = 0;
+        while (!undecidedIds.isEmpty()) {
+            Event event = events.poll(60, TimeUnit.SECONDS);
+            assertThat(event.result().detail).isNull();
+            undecidedIds.set((int) event.id(), event.result().verdict != Verdict.VALID);
+            refusedCount += event.result().reason == Reason.OVERLOADED ? 1 : 0;
+        }
+        assertThat(refusedCount).isGreaterThan(4 * 1024);
     }
 
     @Test

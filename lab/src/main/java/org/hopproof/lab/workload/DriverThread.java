@@ -1,10 +1,7 @@
 package org.hopproof.lab.workload;
 
-import static java.util.Objects.requireNonNull;
-
 import io.netty.channel.EventLoop;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
-import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -36,9 +33,6 @@ final class DriverThread {
 
     /** A request's tag is its sender's key in the upper half and the update's index in the lower. */
     private final Int2ObjectOpenHashMap<Sender> senders = new Int2ObjectOpenHashMap<>();
-
-    /** By sender key, the updates that a {@link Router#table} may refer to. */
-    private final Int2ObjectOpenHashMap<EncodedUpdates> tableUpdates = new Int2ObjectOpenHashMap<>();
 
     private int nextSenderKey;
     private boolean isClosed;
@@ -108,29 +102,20 @@ final class DriverThread {
     final class Router implements FailoverListener {
         final int asn;
         final FailoverSession session;
+        final RouteTable table;
         private final int slot;
-
-        /** By route id, a sender key above a position. Null without a standby, since no route is then moved. */
-        private final @Nullable Long2LongOpenHashMap table;
 
         private Router(List<ClientProfile> profiles, int slot) {
             this.slot = slot;
             asn = profiles.get(0).asn();
-            table = profiles.size() > 1 ? new Long2LongOpenHashMap() : null;
+            // Only a standby takes over routes that have replaced others.
+            table = new RouteTable(profiles.size() > 1);
             session = client.openSession(profiles, this);
-        }
-
-        void recordRoute(long tagBase, EncodedUpdates updates, int position) {
-            if (table != null) {
-                table.put(updates.routeIds[position], tagBase | position);
-                tableUpdates.putIfAbsent((int) (tagBase >>> 32), updates);
-            }
         }
 
         @Override
         public void readRoute(long routeId, Update update) {
-            long entry = requireNonNull(table).get(routeId);
-            tableUpdates.get((int) (entry >>> 32)).readUpdate((int) entry, update);
+            table.readRoute(routeId, update);
         }
 
         @Override

@@ -23,6 +23,8 @@ final class EncodedUpdates {
     final long[] dueNanos;
     final long[] routeIds;
 
+    final boolean hasAscendingIds;
+
     /** By position: the ordinal of the update's {@link Operation}. */
     final byte[] operations;
 
@@ -44,6 +46,8 @@ final class EncodedUpdates {
                 .parallel()
                 .mapToObj(block -> encodeBlock(workload, encoder, routerSlotsByAsn, block * BLOCK_SIZE))
                 .toArray(byte[][]::new);
+        hasAscendingIds =
+                IntStream.range(1, indices.length).allMatch(position -> routeIds[position - 1] < routeIds[position]);
     }
 
     private byte[] encodeBlock(

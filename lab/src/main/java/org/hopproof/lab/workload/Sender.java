@@ -106,7 +106,7 @@ final class Sender implements Runnable {
         } else {
             boolean isAnnounce = operation == Operation.ANNOUNCE.ordinal();
             if (isAnnounce) {
-                router.recordRoute(tagBase, updates, position);
+                router.table.recordRoute(updates, position);
             }
             router.session.sendEncoded(
                     isAnnounce,
