@@ -253,7 +253,8 @@ final class Repeater {
     private boolean mayRelieve(int host, int slowHost) {
         boolean isStalled = scheduler.tick - answerTicks[slowHost] >= STALL_TICKS;
         HostLoad maxLoad = isStalled || host == preferredHost ? HostLoad.BACKLOGGED : HostLoad.NORMAL;
-        return hosts[host].getState() == HostState.SERVING && hosts[host].getLoad().compareTo(maxLoad) <= 0;
+        return hosts[host].getState() == HostState.SERVING
+                && hosts[host].getLoad().compareTo(maxLoad) <= 0;
     }
 
     private int getAgeTicks(Request request) {

@@ -213,7 +213,8 @@ public final class StreamClient {
             session.deferredRoutes = new DeferredRoutes(channel.alloc());
             deferringSessions.add(session);
         }
-        boolean isDeferred = session.deferredRoutes.addRoute(routeId, bytes, start, session.routeSource == null ? end : start);
+        boolean isDeferred =
+                session.deferredRoutes.addRoute(routeId, bytes, start, session.routeSource == null ? end : start);
         session.maxRouteId = isDeferred ? routeId : session.maxRouteId;
         return isDeferred;
     }
@@ -222,7 +223,9 @@ public final class StreamClient {
     private boolean sendDeferredRoutes(StreamSession session) {
         DeferredRoutes routes = Objects.requireNonNull(session.deferredRoutes);
         int spareCount = session.window.countSpareRoutes(tick);
-        routes.sendRoutes(findRefusal(session) == null ? spareCount : 0, (routeId, update) -> sendDeferredRoute(session, routeId, update));
+        routes.sendRoutes(
+                findRefusal(session) == null ? spareCount : 0,
+                (routeId, update) -> sendDeferredRoute(session, routeId, update));
         session.deferredRoutes = routes.isEmpty() ? null : routes;
         return routes.isEmpty();
     }

@@ -134,11 +134,12 @@ class StreamOverloadTest implements StreamListener {
         try (var transport = createTransport();
                 var fixture = new StreamFixture(StreamLimits.DEFAULT, transport)) {
             EventLoop loop = transport.getNextEventLoop();
-            StreamClient client = loop.submit(() -> createClient(fixture, transport, loop)).get();
+            StreamClient client =
+                    loop.submit(() -> createClient(fixture, transport, loop)).get();
             for (HostLoad expected : List.of(HostLoad.BACKLOGGED, HostLoad.NORMAL)) {
                 int asn = expected == HostLoad.NORMAL ? FIRST_ASN : ScriptedVerifier.SILENT_ASN;
-                StreamSession session =
-                        loop.submit(() -> client.openSession(1, "secret-1", this)).get();
+                StreamSession session = loop.submit(() -> client.openSession(1, "secret-1", this))
+                        .get();
                 waitUntil(() -> loop.submit(() -> {
                             fixture.clockNanos.addAndGet(TimeUnit.MILLISECONDS.toNanos(40));
                             for (int count = 0; count < 200; count++) {
