@@ -1,7 +1,5 @@
 package org.hopproof.core.proof;
 
-import static org.hopproof.core.proof.TreeHashes.SECRET_WORD_COUNT;
-
 import java.util.Arrays;
 import java.util.stream.IntStream;
 import org.hopproof.core.crypto.Blake3Lanes;
@@ -13,13 +11,14 @@ import org.hopproof.core.crypto.ConstantTime;
  * subtree. Immutable.
  */
 final class NeighborLeaves {
-    private static final int PATCH_WORD_COUNT = SECRET_WORD_COUNT + 1;
+    private static final int PROVIDER_OFFSET = Proofs.SECRET_LENGTH / Long.BYTES;
+    private static final int PATCH_LENGTH = PROVIDER_OFFSET + 1;
 
     /** Ascending, and ended by a position that no leaf has. */
     private final int[] positions;
 
     /** For each position, the XOR of the peer key and its lock, and the provider bit. */
-    private final int[] patches;
+    private final long[] patches;
 
     NeighborLeaves(TreeSpec spec, SecretStream stream, PeerLocks peerLocks) {
         int[] providerIndices = IntStream.concat(
@@ -32,9 +31,9 @@ final class NeighborLeaves {
                         IntStream.of(Integer.MAX_VALUE))
                 .sorted()
                 .toArray();
-        patches = new int[positions.length * PATCH_WORD_COUNT];
+        patches = new long[positions.length * PATCH_LENGTH];
         for (int index : providerIndices) {
-            patches[findPatchOffset(spec.findPosition(index)) + SECRET_WORD_COUNT] = 1;
+            patches[findPatchOffset(spec.findPosition(index)) + PROVIDER_OFFSET] = 1;
         }
         // A lock depends on neither the root nor the subject's ASN.
         LeafAddress address = new LeafAddress()
@@ -50,16 +49,16 @@ final class NeighborLeaves {
             byte[] key = stream.readBytes(spec, address.position, 1);
             byte[] lock = peerLocks.computeLock(address, key, 0);
             int patchOffset = findPatchOffset(address.position);
-            for (int word = 0; word < SECRET_WORD_COUNT; word++) {
-                int offset = word * Integer.BYTES;
-                patches[patchOffset + word] =
-                        (int) Blake3Lanes.INT.get(key, offset) ^ (int) Blake3Lanes.INT.get(lock, offset);
-            }
+            // Not a loop over the four words: Java 17's optimizing compiler has dropped the last iteration of that one.
+            // See journal/bug-miscompiled-peer-lock.md.
+            patches[patchOffset] = (long) Blake3Lanes.LONG.get(key, 0) ^ (long) Blake3Lanes.LONG.get(lock, 0);
+            patches[patchOffset + 1] =
+                    (long) Blake3Lanes.LONG.get(key, Long.BYTES) ^ (long) Blake3Lanes.LONG.get(lock, Long.BYTES);
         }
     }
 
     private int findPatchOffset(int position) {
-        return Arrays.binarySearch(positions, position) * PATCH_WORD_COUNT;
+        return Arrays.binarySearch(positions, position) * PATCH_LENGTH;
     }
 
     /** Returns the cursor of the first neighbor at or after {@code position}. */
@@ -74,10 +73,10 @@ final class NeighborLeaves {
 
     /** Returns what turns a word of the stream into that word of the leaf's secret. */
     int getSecretPatch(int cursor, int word) {
-        return patches[cursor * PATCH_WORD_COUNT + word];
+        return (int) (patches[cursor * PATCH_LENGTH + word / 2] >>> (word % 2 * Integer.SIZE));
     }
 
     int getProviderBit(int cursor) {
-        return patches[cursor * PATCH_WORD_COUNT + SECRET_WORD_COUNT];
+        return (int) patches[cursor * PATCH_LENGTH + PROVIDER_OFFSET];
     }
 }
