@@ -49,6 +49,8 @@ public final class History {
         new RevocationCheck(this, propagation, report).checkRevocations(rotations);
         new WatchCheck(this, report).checkWatchedRoutes();
         new HoldCheck(this, report).checkHolds();
+        SettingCheck.checkLimits(this, report);
+        new MemberReportCheck(this, report).checkReports();
         WarmStartCheck.checkStarts(this, faults, report);
         new AvailabilityCheck(this, rotations, report).checkPeriods(faults);
         return report;

@@ -30,6 +30,8 @@ public final class Report {
         CHANGE_ATOMICITY,
         CHANGE_FENCE,
         CHANGE_DURABILITY,
+        SETTING,
+        MEMBER_REPORT,
         HOLD,
         WARM_START,
         STREAM_PROTOCOL,

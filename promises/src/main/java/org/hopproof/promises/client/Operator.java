@@ -25,6 +25,7 @@ import org.jspecify.annotations.Nullable;
 /** An operator's HTTP requests to one host. No change is ever sent twice. */
 final class Operator {
     private static final ObjectMapper JSON = new ObjectMapper();
+    private static final String LIMIT_FIELD = "max_unrouted_prefixes";
 
     /** Longer than the 20 s for which a host waits for an acknowledgement. */
     private static final Duration CHANGE_TIMEOUT = Duration.ofSeconds(25);
@@ -141,6 +142,37 @@ final class Operator {
                     getTimeMs(),
                     subjects,
                     response.body().path("spent_guess_count").asInt()));
+        }
+    }
+
+    void readReports() throws InterruptedException {
+        long sentMs = getTimeMs();
+        Response response = sendRequest("GET", "reports", null);
+        if (response.status() == 200) {
+            List<Event.MemberReport> reports = new ArrayList<>();
+            for (JsonNode report : response.body().path("reports")) {
+                reports.add(new Event.MemberReport(
+                        report.path("kind").asText(),
+                        report.path("sender").asInt(),
+                        report.path("accused").asInt(),
+                        report.path("prefix").textValue()));
+            }
+            history.accept(new Event.ReportRead(profile.host(), sentMs, getTimeMs(), reports));
+        }
+    }
+
+    void changeLimit(int limit) throws InterruptedException {
+        long sentMs = getTimeMs();
+        Response response = sendRequest("PUT", "enforcement/limit", Map.of(LIMIT_FIELD, limit));
+        history.accept(new Event.LimitChange(profile.host(), sentMs, getTimeMs(), limit, response.status() == 200));
+    }
+
+    void readLimit() throws InterruptedException {
+        long sentMs = getTimeMs();
+        Response response = sendRequest("GET", "enforcement", null);
+        if (response.status() == 200) {
+            history.accept(new Event.LimitRead(
+                    profile.host(), sentMs, getTimeMs(), response.body().path(LIMIT_FIELD).asInt()));
         }
     }
 

@@ -28,6 +28,7 @@ public final class Recorder {
     private static final long PROVIDER_PERIOD_MS = 45_000;
 
     private static final long CONTENTION_PERIOD_MS = 1500;
+    private static final long LIMIT_PERIOD_MS = 10_000;
     private static final Duration READ_TIMEOUT = Duration.ofSeconds(3);
     private static final int FIRST_LOOP_ASN = 64504;
     private static final int LOOP_PATH_COUNT = 4;
@@ -100,6 +101,8 @@ public final class Recorder {
                 readers.repeatTask(1000, operator::readPolicy);
                 readers.repeatTask(1000, operator::useFirstRouterCredential);
                 readers.repeatTask(2000, operator::readBudget);
+                readers.repeatTask(5000, operator::readReports);
+                readers.repeatTask(5000, operator::readLimit);
                 readers.repeatTask(10_000, () -> readTokens(operator));
             }
             if (Topology.CONTENDED_ASNS.contains(member.network.asn())) {
@@ -107,6 +110,7 @@ public final class Recorder {
             } else {
                 load.startTask(() -> sendPeriodicChanges(member));
             }
+            load.startTask(() -> raiseLimits(member));
             load.startTask(() -> sendGuesses(member.network.asn()));
             if (member.network.asn() >= FIRST_LOOP_ASN) {
                 load.startTask(() -> sendLoopPaths(member.network.asn()));
@@ -253,6 +257,14 @@ public final class Recorder {
         for (long dueMs = getPhaseStartMs(member) + PROVIDER_PERIOD_MS; dueMs < endMs; dueMs += PROVIDER_PERIOD_MS) {
             sleepUntil(dueMs);
             retryUntilTrue(() -> changeProviders(member, choose(member.operators)));
+        }
+    }
+
+    private void raiseLimits(Member member) throws InterruptedException {
+        int limit = Topology.FIRST_LIMIT;
+        for (long dueMs = startMs + random.nextLong(LIMIT_PERIOD_MS); dueMs < endMs; dueMs += LIMIT_PERIOD_MS) {
+            sleepUntil(dueMs);
+            choose(member.operators).changeLimit(limit++);
         }
     }
 

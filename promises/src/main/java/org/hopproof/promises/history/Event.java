@@ -18,10 +18,13 @@ import org.jspecify.annotations.Nullable;
     @JsonSubTypes.Type(Event.BudgetRead.class),
     @JsonSubTypes.Type(Event.LogRead.class),
     @JsonSubTypes.Type(Event.CredentialUse.class),
-    @JsonSubTypes.Type(Event.Revocation.class)
+    @JsonSubTypes.Type(Event.Revocation.class),
+    @JsonSubTypes.Type(Event.ReportRead.class),
+    @JsonSubTypes.Type(Event.LimitChange.class),
+    @JsonSubTypes.Type(Event.LimitRead.class)
 })
 public sealed interface Event {
-    int FORMAT_VERSION = 4;
+    int FORMAT_VERSION = 5;
 
     /** A request to one host, and its outcome. */
     interface Exchange {
@@ -161,4 +164,14 @@ public sealed interface Event {
      * the querier's access after {@code endMs}.
      */
     record Revocation(Host host, int querier, long sentMs, long receivedMs, long endMs) implements Event, Exchange {}
+
+    /** An element of {@code GET reports}. */
+    record MemberReport(String kind, int sender, int accused, @Nullable String prefix) {}
+
+    record ReportRead(Host host, long sentMs, long receivedMs, List<MemberReport> reports) implements Event, Exchange {}
+
+    /** A change of the enforcement setting {@code max_unrouted_prefixes}. */
+    record LimitChange(Host host, long sentMs, long receivedMs, int limit, boolean acknowledged) implements Event, Exchange {}
+
+    record LimitRead(Host host, long sentMs, long receivedMs, int limit) implements Event, Exchange {}
 }

@@ -67,6 +67,9 @@ public final class Topology {
     /** Listed non-members from here to 119,999 are nobody's neighbors. */
     public static final int FIRST_GUESS = 118_000;
 
+    /** The first limit of unrouted prefixes that the recorder sets. The default is lower. */
+    public static final int FIRST_LIMIT = 1_000_000;
+
     public static final int LISTED_COUNT = NETWORKS.size() + 120_000 - FIRST_MARKER;
 
     private static final int MAX_PATH_LENGTH = 5;
@@ -83,6 +86,11 @@ public final class Topology {
 
     public static int getDirectoryIndex(int asn) {
         return asn < FIRST_MARKER ? asn - NETWORKS.get(0).asn() : NETWORKS.size() + asn - FIRST_MARKER;
+    }
+
+    /** Returns the prefix of the route with the index {@code routeId} in {@link #listRoutes}. */
+    public static String formatPrefix(int routeId) {
+        return "10.0." + (routeId >> 8) + "." + (routeId & 0xff) + "/32";
     }
 
     /** Returns every loop-free path over the links that ends at {@code verifier}, origin first. Most are leaks. */

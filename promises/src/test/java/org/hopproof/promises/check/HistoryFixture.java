@@ -111,6 +111,35 @@ abstract class HistoryFixture {
         events.add(new CredentialUse(HOST, 59_000, 59_001, false));
         events.add(new LogRead(0, 64502, 18_000, 18_001, 1, "b1", "old key"));
         events.add(new LogRead(0, 64502, 21_000, 21_001, 1, "b1", "new key"));
+        events.add(new Event.LimitChange(HOST, 19_000, 20_000, Topology.FIRST_LIMIT, true));
+        events.add(new Event.LimitRead(HOST, 21_000, 21_001, Topology.FIRST_LIMIT));
+        addReport(64505, "customer", 64504, null);
+        addReport(64501, "neighbor", 64507, LEAK_PATH);
+        addReport(64501, "origin", 64507, LEAK_PATH);
+        hosts.forEach(this::addFinalReports);
+    }
+
+    /** {@code path} is the route whose prefix the report names. */
+    void addReport(int recipient, String kind, int sender, List<Integer> path) {
+        events.add(0, new Event.ReportRead(new Host(recipient, 0), 30_000, 30_001, List.of(createReport(recipient, kind, sender, path))));
+    }
+
+    private static Event.MemberReport createReport(int recipient, String kind, int sender, List<Integer> path) {
+        return new Event.MemberReport(
+                kind,
+                sender,
+                kind.equals("accused") ? recipient : sender,
+                path == null ? null : Topology.formatPrefix(Topology.listRoutes(path.get(path.size() - 1)).indexOf(path)));
+    }
+
+    private void addFinalReports(Host host) {
+        List<Event.MemberReport> reports = Topology.getNetwork(host.asn()).getNeighbors().stream()
+                .flatMap(verifier -> Topology.listRoutes(verifier).stream())
+                .filter(path -> path.size() == 3 && path.get(1) == host.asn())
+                .filter(path -> createTrueResult(Request.VERIFY, path, 0).leakProven())
+                .map(path -> createReport(host.asn(), "accused", path.get(2), path))
+                .toList();
+        events.add(new Event.ReportRead(host, END_MS, END_MS + 1, reports));
     }
 
     void addLoopResult(int... answeredIndexes) {
