@@ -216,7 +216,8 @@ class HttpLeakTest extends HttpTestBase {
             attachToken(route, route.path[index], route.path[index - 1], LinkTokens.EXPORT_MARKER);
             attachToken(route, route.path[index - 1], route.path[index], LinkTokens.IMPORT_MARKER);
         }
-        assertThat(fixture.awaitVerdict(LEAKED_PATH).path("leak_proven").asBoolean()).isTrue();
+        assertThat(fixture.awaitVerdict(LEAKED_PATH).path("leak_proven").asBoolean())
+                .isTrue();
         router.accept(session -> session.announce(1, route));
         awaitLeakCount(1);
         for (int index = 0; index < route.pathLength; index++) {
@@ -234,7 +235,8 @@ class HttpLeakTest extends HttpTestBase {
         String body = isPrepended ? example.replace("64505,", "64505,64505,") : example;
 
         JsonNode result = waitUntil(
-                () -> Json.MAPPER.readTree(fixture.sendAsOperator("POST", target, body).body()),
+                () -> Json.MAPPER.readTree(
+                        fixture.sendAsOperator("POST", target, body).body()),
                 response -> response.path("leak_proven").asBoolean());
 
         assertThat(result.path("evidence")).isNotEmpty();

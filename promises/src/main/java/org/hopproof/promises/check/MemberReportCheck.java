@@ -95,7 +95,8 @@ final class MemberReportCheck {
             for (MemberReport received : read.reports()) {
                 countsByKind.merge(received.kind(), 1, Integer::sum);
                 if (!possibleDeliveries.contains(new Delivery(read.host().asn(), received))) {
-                    report.addViolation(Promise.MEMBER_REPORT, "no route explains a report to " + read.host(), received);
+                    report.addViolation(
+                            Promise.MEMBER_REPORT, "no route explains a report to " + read.host(), received);
                 }
             }
         }

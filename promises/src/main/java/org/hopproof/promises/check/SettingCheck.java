@@ -32,7 +32,8 @@ final class SettingCheck {
                 report.addViolation(Promise.SETTING, "the limit is not from " + minLimit + " to " + maxLimit, read);
             }
         }
-        report.addFigure("%,d changes of an enforcement setting, %,d later reads".formatted(changes.size(), testedCount));
+        report.addFigure(
+                "%,d changes of an enforcement setting, %,d later reads".formatted(changes.size(), testedCount));
         if (testedCount == 0) {
             report.addViolation(Promise.COVERAGE, "no setting was read after a change", Promise.SETTING);
         }

@@ -172,7 +172,10 @@ final class Operator {
         Response response = sendRequest("GET", "enforcement", null);
         if (response.status() == 200) {
             history.accept(new Event.LimitRead(
-                    profile.host(), sentMs, getTimeMs(), response.body().path(LIMIT_FIELD).asInt()));
+                    profile.host(),
+                    sentMs,
+                    getTimeMs(),
+                    response.body().path(LIMIT_FIELD).asInt()));
         }
     }
 

@@ -166,12 +166,14 @@ public sealed interface Event {
     record Revocation(Host host, int querier, long sentMs, long receivedMs, long endMs) implements Event, Exchange {}
 
     /** An element of {@code GET reports}. */
-    record MemberReport(String kind, int sender, int accused, @Nullable String prefix) {}
+    record MemberReport(
+            String kind, int sender, int accused, @Nullable String prefix) {}
 
     record ReportRead(Host host, long sentMs, long receivedMs, List<MemberReport> reports) implements Event, Exchange {}
 
     /** A change of the enforcement setting {@code max_unrouted_prefixes}. */
-    record LimitChange(Host host, long sentMs, long receivedMs, int limit, boolean acknowledged) implements Event, Exchange {}
+    record LimitChange(Host host, long sentMs, long receivedMs, int limit, boolean acknowledged)
+            implements Event, Exchange {}
 
     record LimitRead(Host host, long sentMs, long receivedMs, int limit) implements Event, Exchange {}
 }

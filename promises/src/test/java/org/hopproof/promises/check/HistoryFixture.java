@@ -121,7 +121,10 @@ abstract class HistoryFixture {
 
     /** {@code path} is the route whose prefix the report names. */
     void addReport(int recipient, String kind, int sender, List<Integer> path) {
-        events.add(0, new Event.ReportRead(new Host(recipient, 0), 30_000, 30_001, List.of(createReport(recipient, kind, sender, path))));
+        events.add(
+                0,
+                new Event.ReportRead(
+                        new Host(recipient, 0), 30_000, 30_001, List.of(createReport(recipient, kind, sender, path))));
     }
 
     private static Event.MemberReport createReport(int recipient, String kind, int sender, List<Integer> path) {
@@ -129,7 +132,10 @@ abstract class HistoryFixture {
                 kind,
                 sender,
                 kind.equals("accused") ? recipient : sender,
-                path == null ? null : Topology.formatPrefix(Topology.listRoutes(path.get(path.size() - 1)).indexOf(path)));
+                path == null
+                        ? null
+                        : Topology.formatPrefix(
+                                Topology.listRoutes(path.get(path.size() - 1)).indexOf(path)));
     }
 
     private void addFinalReports(Host host) {
