@@ -117,7 +117,7 @@ final class RawHost extends BundleHost implements LookupFrames.ResultListener {
     @Override
     protected void handleBundleFrame(ByteBuf frame) throws IOException {
         if (frame.getByte(Frames.TYPE) == Frames.LOOKUP_RESULTS) {
-            LookupFrames.readResults(frame, this);
+            LookupFrames.readResults(ByteBufUtil.getBytes(frame), frame.writerIndex(), this);
         } else {
             bundleFrames.add(Unpooled.copiedBuffer(frame));
         }
@@ -125,7 +125,7 @@ final class RawHost extends BundleHost implements LookupFrames.ResultListener {
     }
 
     @Override
-    public void onHit(int tag, ByteBuf frame, int offset, int length) {
+    public void onHit(int tag, byte[] frame, int offset, int length) {
         results.add(ByteBufUtil.hexDump(frame, offset, length));
     }
 

@@ -75,20 +75,20 @@ final class RelayedLookups implements SealedAnswerSource, LookupFrames.ResultLis
 
     @Override
     public int getWindowSize() {
-        if (!first.isUsable() && !second.isUsable()) {
-            return INITIAL_WINDOW_SIZE;
+        // New lookups avoid a relay that lags, so its window would only lengthen the other's queue.
+        boolean usesFirst = first.isAlternativeTo(second);
+        boolean usesSecond = second.isAlternativeTo(first);
+        if (!usesFirst && !usesSecond) {
+            usesFirst = first.isUsable();
+            usesSecond = second.isUsable();
+            if (!usesFirst && !usesSecond) {
+                return INITIAL_WINDOW_SIZE;
+            }
         }
-        int firstSize = getUsefulSize(first);
-        int secondSize = getUsefulSize(second);
+        int firstSize = usesFirst ? first.getWindowSize() : 0;
+        int secondSize = usesSecond ? second.getWindowSize() : 0;
         // Beyond its initial size, the window is one that a single relay delivers, should the other fail.
         return Math.max(Math.min(INITIAL_WINDOW_SIZE, firstSize + secondSize), Math.max(firstSize, secondSize));
-    }
-
-    /** New lookups avoid a relay that lags, so its window would only lengthen the other's queue. */
-    private int getUsefulSize(LookupQueue queue) {
-        LookupQueue other = getOtherQueue(queue);
-        boolean isAvoided = other.isAlternativeTo(queue) && !queue.isAlternativeTo(other);
-        return queue.isUsable() && !isAvoided ? queue.getWindowSize() : 0;
     }
 
     @Override
@@ -163,7 +163,7 @@ final class RelayedLookups implements SealedAnswerSource, LookupFrames.ResultLis
             sourceQueue = queue;
             frame.getBytes(0, resultBytes, 0, frame.writerIndex());
             try {
-                LookupFrames.readResults(frame, this);
+                LookupFrames.readResults(resultBytes, frame.writerIndex(), this);
             } catch (IOException malformed) {
                 queue.recordFault();
                 throw malformed;
@@ -191,7 +191,7 @@ final class RelayedLookups implements SealedAnswerSource, LookupFrames.ResultLis
     }
 
     @Override
-    public void onHit(int position, ByteBuf frame, int offset, int length) {
+    public void onHit(int position, byte[] frame, int offset, int length) {
         if (!acceptResult(position)) {
             return;
         }
@@ -204,7 +204,7 @@ final class RelayedLookups implements SealedAnswerSource, LookupFrames.ResultLis
                 retryCredit = MAX_RETRY_CREDIT;
             }
             isBatchEndDue = true;
-            listener.onSealedAnswer(ring.completeLookup(sequence), resultBytes, offset, length);
+            listener.onSealedAnswer(ring.completeLookup(sequence), frame, offset, length);
         }
     }
 

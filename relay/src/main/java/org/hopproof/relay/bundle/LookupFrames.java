@@ -1,5 +1,8 @@
 package org.hopproof.relay.bundle;
 
+import static org.hopproof.core.crypto.Sha256.INT;
+import static org.hopproof.core.crypto.Sha256.LONG;
+
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.io.IOException;
@@ -54,7 +57,7 @@ public final class LookupFrames {
     /** Receives the results of one frame. */
     public interface ResultListener {
         /** The sealed answer is the {@code length} bytes at {@code offset} of {@code frame}. */
-        void onHit(int tag, ByteBuf frame, int offset, int length);
+        void onHit(int tag, byte[] frame, int offset, int length);
 
         void onMiss(int tag, boolean isAwaited);
 
@@ -63,15 +66,19 @@ public final class LookupFrames {
 
     private LookupFrames() {}
 
-    /** Appends a lookup to a frame from {@link Frames#beginFrame}. */
+    /** Appends a lookup to a frame from {@link Frames#beginFrame}, which must be on the heap. */
     public static void writeLookup(
             ByteBuf frame, int tag, int prover, int epoch, long idHigh, long idLow, int prefixLength) {
-        frame.writeInt(tag)
-                .writeInt(prover)
-                .writeInt(epoch)
-                .writeLong(idHigh)
-                .writeLong(idLow)
-                .writeShort(prefixLength);
+        int index = frame.ensureWritable(LOOKUP_LENGTH).writerIndex();
+        byte[] bytes = frame.writerIndex(index + LOOKUP_LENGTH).array();
+        int offset = frame.arrayOffset() + index;
+        INT.set(bytes, offset, tag);
+        INT.set(bytes, offset + PROVER, prover);
+        INT.set(bytes, offset + EPOCH, epoch);
+        LONG.set(bytes, offset + ID_HIGH, idHigh);
+        LONG.set(bytes, offset + ID_LOW, idLow);
+        bytes[offset + PREFIX_LENGTH] = (byte) (prefixLength >> Byte.SIZE);
+        bytes[offset + PREFIX_LENGTH + 1] = (byte) prefixLength;
     }
 
     /** Reads all of {@code lookups}, and returns a frame that refuses them. */
@@ -84,21 +91,20 @@ public final class LookupFrames {
         return Frames.endFrame(frame, 0);
     }
 
-    /** Reads a frame that starts at index 0. Throws at a truncated result, after passing on those before it. */
-    public static void readResults(ByteBuf frame, ResultListener listener) throws IOException {
-        int end = frame.writerIndex();
+    /** Reads the frame from index 0 to {@code end}. Throws at a truncated result, after passing on those before it. */
+    public static void readResults(byte[] frame, int end, ResultListener listener) throws IOException {
         for (int offset = Frames.HEADER_LENGTH; offset < end; ) {
             int answerOffset = offset + RESULT_HEADER_LENGTH;
-            int length = answerOffset <= end ? frame.getUnsignedShort(offset + Integer.BYTES) : MISS;
+            int length = answerOffset <= end ? (char) (int) INT.get(frame, answerOffset - Integer.BYTES) : MISS;
             int nextOffset = answerOffset + (length > REFUSED ? length : 0);
             if (nextOffset > end) {
                 throw new IOException("the result at offset " + offset + " exceeds the frame's " + end + " bytes");
             } else if (length == REFUSED) {
-                listener.onRefusal(frame.getInt(offset));
+                listener.onRefusal((int) INT.get(frame, offset));
             } else if (length > REFUSED) {
-                listener.onHit(frame.getInt(offset), frame, answerOffset, length);
+                listener.onHit((int) INT.get(frame, offset), frame, answerOffset, length);
             } else {
-                listener.onMiss(frame.getInt(offset), length == AWAITED);
+                listener.onMiss((int) INT.get(frame, offset), length == AWAITED);
             }
             offset = nextOffset;
         }

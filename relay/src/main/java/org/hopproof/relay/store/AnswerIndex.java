@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  */
 /** The flat index of the current bundles' answers. One thread writes; each reader has its own {@link Batch}. */
 final class AnswerIndex {
+    private static final int CACHE_LINE_LENGTH = 64;
     private static final int SLOT_LENGTH = 2;
     private static final int MAX_PROBE_COUNT = 16;
     private static final int MIN_SLOT_COUNT = 1 << 10;
@@ -165,7 +166,8 @@ final class AnswerIndex {
         if (!lock.validate(stamp)) {
             Arrays.fill(batch.bodies, null);
         }
-        batch.prefetchAnswers(count);
+        batch.prefetchFirstLines(count);
+        batch.prefetchFurtherLines(count);
     }
 
     /**
@@ -174,6 +176,9 @@ final class AnswerIndex {
      */
     static final class Batch {
         final long[] fingerprints;
+
+        /** How many bytes of each answer to prefetch. */
+        final int[] prefixLengths;
 
         /** Null for an answer that is not in the index. */
         final @Nullable ByteBuffer[] bodies;
@@ -186,6 +191,7 @@ final class AnswerIndex {
 
         Batch(int capacity) {
             fingerprints = new long[capacity];
+            prefixLengths = new int[capacity];
             bodies = new ByteBuffer[capacity];
             locators = new long[capacity];
         }
@@ -225,8 +231,8 @@ final class AnswerIndex {
             }
         }
 
-        /** Covers only an answer's first cache line, after which the processor's own prefetcher is faster. */
-        private void prefetchAnswers(int count) {
+        /** The first line has its own loop, because its miss includes that of the TLB. */
+        private void prefetchFirstLines(int count) {
             long sum = 0;
             for (int index = 0; index < count; index++) {
                 ByteBuffer body = bodies[index];
@@ -235,6 +241,21 @@ final class AnswerIndex {
             for (int index = 0; index < count; index++) {
                 ByteBuffer body = bodies[index];
                 sum += body == null ? 0 : body.get(getAnswerOffset(index));
+            }
+            loadedSum = sum;
+        }
+
+        private void prefetchFurtherLines(int count) {
+            long sum = 0;
+            for (int index = 0; index < count; index++) {
+                ByteBuffer body = bodies[index];
+                if (body != null) {
+                    int start = getAnswerOffset(index);
+                    int last = start + Math.min(prefixLengths[index], getSealedLength(index)) - 1;
+                    for (int offset = last; offset > start; offset -= CACHE_LINE_LENGTH) {
+                        sum += body.get(offset);
+                    }
+                }
             }
             loadedSum = sum;
         }

@@ -46,6 +46,7 @@ public final class LookupHandler {
                     getLong(index, LookupFrames.PROVER),
                     getLong(index, LookupFrames.ID_HIGH),
                     getLong(index, LookupFrames.ID_LOW));
+            answers.prefixLengths[index] = getRequestedLength(index);
         }
         store.answerIndex.findAnswers(answers, count);
         ByteBuf frame = allocator.directBuffer(capacity, capacity);
