@@ -48,7 +48,7 @@ public final class Bench {
         if (limitsUplinks) {
             UplinkShaper.prepareNamespace();
         }
-        try (Lab lab = Lab.createTemporary(topology, options)) {
+        try (Lab lab = Lab.createTemporary(RestartScenario.adaptTopology(topology, parameters), options)) {
             if (limitsUplinks) {
                 UplinkShaper.limitUplinks(lab.getRelayAddresses(), parameters.relayMegabitsPerSecond);
             }

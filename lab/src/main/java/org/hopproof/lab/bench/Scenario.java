@@ -25,7 +25,7 @@ public enum Scenario {
                     "isolate-relay")),
     TRANSIT_FAILURE(1_000_000, 5, List.of()),
     ROLLING_RESTART(20_000, 400, List.of()),
-    RESTART(300_000, 5, List.of("hour", "day", "every-epoch", "save")),
+    RESTART(300_000, 5, List.of("hour", "day", "every-epoch", "save", "one-node")),
     HUB_CHANGE(20_000, 35, List.of("most-customers", "most-peers", "every-second"));
 
     /** The size of the federation for which the default rates are set. */

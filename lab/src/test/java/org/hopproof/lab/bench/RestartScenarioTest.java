@@ -11,18 +11,19 @@ import org.hopproof.lab.topology.TopologyGenerator;
 import org.junit.jupiter.api.Test;
 
 class RestartScenarioTest {
-    private static BenchReport runVariant(String variant) throws IOException {
+    private static BenchReport runVariant(String variant, int rate) throws IOException {
         LabOptions options = LabOptions.createLightweight();
         options.hostCount = 2;
         options.replicaCount = 1;
         BenchParameters parameters = new BenchParameters(Scenario.RESTART);
-        parameters.rates = List.of(500);
+        parameters.rates = List.of(rate);
         parameters.durationSeconds = 2;
         parameters.loadThreadCount = 1;
         parameters.routerCount = 10;
         parameters.variants = List.of(variant);
 
-        try (Lab lab = Lab.createTemporary(TopologyGenerator.generate(300, 5), options)) {
+        try (Lab lab = Lab.createTemporary(
+                RestartScenario.adaptTopology(TopologyGenerator.generate(300, 5), parameters), options)) {
             BenchReport report = Bench.runScenarios(BenchTarget.ofLab(lab), List.of(parameters), null, partial -> {});
 
             assertThat(report.sumWrongCounts()).isZero();
@@ -31,8 +32,18 @@ class RestartScenarioTest {
     }
 
     @Test
+    void oneNodeFetchesLessThanAfterAColdStart() throws IOException {
+        Map<String, Long> sums = runVariant("one-node", 4_000).phases().get(1).sums();
+
+        assertThat(sums).containsEntry("new_epochs", 3L);
+        assertThat(sums.get("bytes_fetched_after_restart"))
+                .isPositive()
+                .isLessThan(sums.get("bytes_fetched_before_restart"));
+    }
+
+    @Test
     void hostsSaveTheirLinksOnRequest() throws IOException {
-        BenchReport report = runVariant("save");
+        BenchReport report = runVariant("save", 500);
 
         // A saved link has at least its ASNs, an epoch and the start of a root.
         assertThat(report.phases().get(1).sums().get("saved_bytes")).isGreaterThan(100 * 28);
@@ -40,7 +51,7 @@ class RestartScenarioTest {
 
     @Test
     void restartedHostsFetchASmallShareOfTheirAnswersAgain() throws IOException {
-        BenchReport report = runVariant("hour");
+        BenchReport report = runVariant("hour", 500);
 
         assertThat(report.phases().get(1).sums()).containsEntry("new_epochs", 3L);
         assertThat(report.phases().get(1).usage().questionCount())
