@@ -108,3 +108,7 @@ A host's message key lives only in its process, so each start publishes a new on
 | The host's index in place of its fingerprint, and no relays if unchanged | 41 bytes, a new operation in the chain, and still hosts × hosts |
 
 The second is the one to build. A cold start costs hosts × hosts in any design, since every host needs the directory.
+
+## After the fixes of the general start
+
+**Question for 20,000 hosts on a fifth of the machines:** with paced joins and timeouts that follow the load, do the connections for each host stay constant, and what limits a relay's and a light host's machine?

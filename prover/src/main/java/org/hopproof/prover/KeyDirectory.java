@@ -1,6 +1,5 @@
 package org.hopproof.prover;
 
-import java.util.Arrays;
 import java.util.BitSet;
 import org.hopproof.core.proof.TieredTree;
 import org.hopproof.log.directory.Directory;
@@ -29,10 +28,7 @@ final class KeyDirectory {
 
     /** Returns this object if {@code newer} has the same ASNs, shapes and agreement keys. */
     KeyDirectory update(Directory newer) {
-        boolean isSame = newer.getSize() == directory.getSize() && newer.hasSameShapes(directory);
-        for (int index = 0; isSame && index < newer.getSize(); index++) {
-            isSame = Arrays.equals(newer.getAgreementKey(index), directory.getAgreementKey(index));
-        }
+        boolean isSame = newer.hasSameAgreementKeys(directory) && newer.hasSameShapes(directory);
         directory = isSame ? newer : directory;
         return isSame ? this : new KeyDirectory(newer, hostedNetworkCount);
     }

@@ -3,7 +3,9 @@ package org.hopproof.transport;
 import static org.hopproof.relay.link.RelayReport.UNREACHABLE;
 
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import java.util.Objects;
 import org.hopproof.log.directory.Directory;
+import org.hopproof.log.directory.HostRoute;
 import org.hopproof.log.directory.RelayRecord;
 import org.hopproof.relay.link.RelayReport;
 import org.hopproof.relay.link.RoundTripEstimator;
@@ -19,11 +21,19 @@ final class RelayDistances {
     /** Stands for the better of the host's relays in a key of {@link #appliedMillis}. */
     private static final int ANY_RELAY = -1;
 
+    /** The relays that a tick checks in turn, unless a report has changed. */
+    private static final int RELAYS_PER_TICK = 16;
+
     private final RelayLinks links;
     private final PeerTable peers;
 
     /** By local and remote relay, the reported round trip that its estimator got last. */
     private final Long2IntOpenHashMap appliedMillis = new Long2IntOpenHashMap();
+
+    /** By position, the report that the last tick has seen. */
+    private final @Nullable RelayReport[] reports = new RelayReport[HostRoute.MAX_RELAY_COUNT];
+
+    private int firstDueRelay;
 
     RelayDistances(RelayLinks links, PeerTable peers) {
         this.links = links;
@@ -38,12 +48,17 @@ final class RelayDistances {
      */
     boolean runTick(Directory directory, int checkedRelay, int nowMillis) {
         boolean isShared = links.hasSharedRelay();
-        for (int relayIndex = 0; relayIndex < directory.getRelayCount(); relayIndex++) {
-            RelayRecord relay = directory.findRelay(relayIndex);
+        int relayCount = directory.getRelayCount();
+        int dueCount = updateReports() ? relayCount : RELAYS_PER_TICK;
+        for (int relayIndex = 0; relayIndex < relayCount; relayIndex++) {
+            boolean isDue =
+                    relayIndex == checkedRelay || Math.floorMod(relayIndex - firstDueRelay, relayCount) < dueCount;
+            RelayRecord relay = isDue ? directory.findRelay(relayIndex) : null;
             if (relay != null && relay.isShared() == isShared) {
                 updateRelay(relayIndex, relayIndex == checkedRelay, nowMillis);
             }
         }
+        firstDueRelay = (firstDueRelay + RELAYS_PER_TICK) % Math.max(1, relayCount);
         for (int position = 0; position < links.getRelayCount(); position++) {
             RelayLink link = links.findReadyLink(position);
             if (link != null && getReportedMillis(link, link.relayIndex) == UNREACHABLE) {
@@ -51,6 +66,18 @@ final class RelayDistances {
             }
         }
         return true;
+    }
+
+    /** Returns whether a link has gained, lost or replaced its usable report since the last call. */
+    private boolean updateReports() {
+        boolean isChanged = false;
+        for (int position = 0; position < reports.length; position++) {
+            RelayLink link = links.findReadyLink(position);
+            RelayReport report = link != null && link.hasRoundTrip() ? link.report : null;
+            isChanged |= !Objects.equals(report, reports[position]);
+            reports[position] = report;
+        }
+        return isChanged;
     }
 
     private void updateRelay(int relayIndex, boolean isCheckDue, int nowMillis) {

@@ -49,7 +49,7 @@ final class RelayFailover {
         if (current == null) {
             return;
         }
-        current.advanceTime(elapsedMillis, loop.links::wasHeard);
+        current.advanceTime(elapsedMillis, loop.links::wasHeard, loop.links::hasRefused);
         confirmedRelays = current.getConfirmedRelays();
         List<Integer> candidates =
                 current.startSearch(() -> RelayChooser.listShared(directory).keySet());
@@ -71,8 +71,8 @@ final class RelayFailover {
         if (!Arrays.equals(relays, confirmedRelays)) {
             RelayRecord first = relays.length == 0 ? null : directory.findRelay(relays[0]);
             // A relay refuses a new host until its own next sync, and in a general start its handshakes take as long.
-            long connectMillis = 2 * LogMirror.getIntervalMillis(directory.getHostCount());
-            selector = first != null && first.isShared() ? new RelaySelector(relays, connectMillis) : null;
+            long marginMillis = 2 * LogMirror.getIntervalMillis(directory.getHostCount());
+            selector = first != null && first.isShared() ? new RelaySelector(relays, marginMillis) : null;
             confirmedRelays = null;
             peers.substituteRelays = null;
         }

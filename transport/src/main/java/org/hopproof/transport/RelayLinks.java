@@ -2,12 +2,14 @@ package org.hopproof.transport;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
+import io.netty.channel.ConnectTimeoutException;
 import io.netty.channel.EventLoop;
 import io.netty.handler.ssl.SslContext;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.io.IOException;
+import java.net.ConnectException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -69,6 +71,7 @@ final class RelayLinks {
     private int[] relayIndexes = new int[0];
     private final @Nullable RelayLink[] links = new RelayLink[HostRoute.MAX_RELAY_COUNT];
     private final IntSet connectingRelays = new IntOpenHashSet(0);
+    private final IntSet refusingRelays = new IntOpenHashSet(0);
     private final ConnectBackoff[] backoffs = new ConnectBackoff[HostRoute.MAX_RELAY_COUNT];
     private volatile List<TransportStatus.RelayStatus> statuses = List.of();
     private boolean isDraining;
@@ -171,6 +174,11 @@ final class RelayLinks {
     boolean wasHeard(int relayIndex) {
         RelayLink link = findLinkTo(relayIndex);
         return link != null && link.silentTickCount == 0;
+    }
+
+    /** Returns whether the last attempt to connect to {@code relayIndex} found its port closed. */
+    boolean hasRefused(int relayIndex) {
+        return refusingRelays.contains(relayIndex);
     }
 
     boolean hasSharedRelay() {
@@ -377,7 +385,15 @@ final class RelayLinks {
                         link.close();
                     }
                 })
-                .addListener(attempt -> connectingRelays.remove(relayIndex));
+                .addListener(attempt -> {
+                    connectingRelays.remove(relayIndex);
+                    if (attempt.cause() instanceof ConnectException
+                            && !(attempt.cause() instanceof ConnectTimeoutException)) {
+                        refusingRelays.add(relayIndex);
+                    } else {
+                        refusingRelays.remove(relayIndex);
+                    }
+                });
     }
 
     final class RelayLink extends Link implements LookupLink {

@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import org.hopproof.net.TimeoutMargin;
 import org.hopproof.relay.link.Timing;
 
 /*
@@ -19,6 +20,8 @@ import org.hopproof.relay.link.Timing;
  *   degraded   one is silent for AVOID_MILLIS     replace that one. A restart of a relay is shorter, and moves no host
  *   displaced  all reply, and one is a substitute return to a preferred relay that accepts connections, one at a time
  *   settled    all reply, and are preferred       nothing
+ *
+ * A relay that is busy is silent too, so silence counts only beyond a TimeoutMargin, unless the relay refuses connections.
  *
  * Without the return, the first relay that starts after a general outage would keep all hosts. The interval between searches
  * doubles, so a relay that is slow to complete its handshakes gets more time with each attempt.
@@ -31,6 +34,8 @@ final class RelaySelector {
     private final List<Integer> preferredRelays;
     private final int[] relays;
     private final long[] silenceMillis;
+    private final boolean[] isRefusing;
+    private final TimeoutMargin margin;
 
     /** By relay, when it was last replaced for its silence. */
     private final Map<Integer, Long> failureMillis = new HashMap<>();
@@ -42,13 +47,13 @@ final class RelaySelector {
     private boolean isCutOff;
     private boolean isSearching;
 
-    /** A relay's silence counts only after {@code connectMillis}, unless it has been heard. */
-    RelaySelector(int[] initialRelays, long connectMillis) {
+    RelaySelector(int[] initialRelays, long maxMarginMillis) {
         preferredRelays = IntStream.of(initialRelays).boxed().toList();
         relays = initialRelays.clone();
         confirmedRelays = initialRelays;
         silenceMillis = new long[relays.length];
-        Arrays.fill(silenceMillis, -connectMillis);
+        isRefusing = new boolean[relays.length];
+        margin = new TimeoutMargin(0, maxMarginMillis);
     }
 
     /** Returns the relays to connect to. */
@@ -61,12 +66,21 @@ final class RelaySelector {
         return confirmedRelays;
     }
 
-    /** {@code wasHeard} holds for the relays that have sent anything in the {@code elapsedMillis}. */
-    void advanceTime(int elapsedMillis, IntPredicate wasHeard) {
+    /**
+     * {@code wasHeard} holds for the relays that have sent anything in the {@code elapsedMillis}, and {@code hasRefused} for those whose
+     * machine has refused the last connection.
+     */
+    void advanceTime(int elapsedMillis, IntPredicate wasHeard, IntPredicate hasRefused) {
         nowMillis += elapsedMillis;
-        Arrays.setAll(
-                silenceMillis,
-                position -> wasHeard.test(relays[position]) ? 0 : silenceMillis[position] + elapsedMillis);
+        for (int position = 0; position < relays.length; position++) {
+            if (wasHeard.test(relays[position])) {
+                margin.recordDelay(nowMillis, silenceMillis[position]);
+                silenceMillis[position] = 0;
+            } else {
+                silenceMillis[position] += elapsedMillis;
+            }
+            isRefusing[position] = hasRefused.test(relays[position]);
+        }
         if (IntStream.of(relays).anyMatch(wasHeard)) {
             confirmedRelays = Arrays.equals(confirmedRelays, relays) ? confirmedRelays : relays.clone();
             if (isCutOff || (countSilent(SILENCE_MILLIS) == 0 && isAllPreferred())) {
@@ -89,7 +103,13 @@ final class RelaySelector {
     }
 
     private long countSilent(int millis) {
-        return Arrays.stream(silenceMillis).filter(silence -> silence >= millis).count();
+        return IntStream.range(0, relays.length)
+                .filter(position -> isSilent(position, millis))
+                .count();
+    }
+
+    private boolean isSilent(int position, int millis) {
+        return silenceMillis[position] >= millis + (isRefusing[position] ? 0 : margin.getMillis(nowMillis));
     }
 
     private int getFailureMillis() {
@@ -144,12 +164,13 @@ final class RelaySelector {
                     && countSilent(SILENCE_MILLIS) == 0
                     && preferredRelays.contains(candidate)
                     && !preferredRelays.contains(relays[position]);
-            if (hasFailure ? silenceMillis[position] >= getFailureMillis() : isReturn) {
+            if (hasFailure ? isSilent(position, getFailureMillis()) : isReturn) {
                 if (hasFailure) {
                     failureMillis.put(relays[position], nowMillis);
                 }
                 relays[position] = candidate;
                 silenceMillis[position] = 0;
+                isRefusing[position] = false;
                 nextIndex++;
             }
         }

@@ -8,6 +8,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import org.hopproof.log.client.LogMirror;
@@ -54,6 +55,13 @@ final class RoutePublisher implements AutoCloseable {
     private @Nullable Directory settledDirectory;
     private int @Nullable [] settledRelays;
     private boolean isKeyPublished;
+
+    /** Whether the mirror may lack the last command. Another command from the same directory would then be rejected. */
+    private boolean isSyncDue;
+
+    /** The result of the last measurement. It is kept for a further attempt to publish the first route. */
+    private int[] measuredRelays = new int[0];
+
     private long nextAttemptNanos = System.nanoTime();
     private String lastFailure = "";
 
@@ -97,19 +105,27 @@ final class RoutePublisher implements AutoCloseable {
         }
         Optional<Signer> signer = signerSource.apply(directory);
         try {
-            Command command = signer.isEmpty() ? null : findNextCommand(directory, signer.get(), confirmedRelays);
+            Command command =
+                    signer.isEmpty() || isSyncDue ? null : findNextCommand(directory, signer.get(), confirmedRelays);
             if (command != null) {
+                isSyncDue = true;
                 mirror.getClient().appendAll(List.of(command)).get();
+            }
+            boolean isChanged = isSyncDue;
+            if (isSyncDue) {
                 isKeyPublished |= peers.findOwnRoute(mirror.syncNow().get().directory()) != null;
+                isSyncDue = false;
             } else if (signer.isPresent()) {
                 settledDirectory = directory;
                 settledRelays = confirmedRelays;
                 isKeyPublished = true;
             }
             lastFailure = "";
-            return command != null;
+            return isChanged;
         } catch (IOException | ExecutionException e) {
-            nextAttemptNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(Timing.TICK_MILLIS);
+            long pauseMillis = ThreadLocalRandom.current()
+                    .nextLong(Timing.TICK_MILLIS, LogMirror.getIntervalMillis(directory.getHostCount()) + 1);
+            nextAttemptNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(pauseMillis);
             String message = String.valueOf(
                     (e instanceof ExecutionException && e.getCause() != null ? e.getCause() : e).getMessage());
             if (!message.equals(lastFailure)) {
@@ -161,7 +177,9 @@ final class RoutePublisher implements AutoCloseable {
     private int[] chooseShared(Map<Integer, RelayRecord> shared, int[] currentRelays)
             throws IOException, InterruptedException {
         if (settings.addresses().isEmpty()) {
-            return RelayChooser.chooseNearest(shared, currentRelays, transport);
+            measuredRelays = RelayChooser.chooseNearest(
+                    shared, currentRelays.length > 0 ? currentRelays : measuredRelays, transport);
+            return measuredRelays;
         }
         int[] configured = RelayChooser.findConfigured(shared, settings.addresses());
         if (configured.length == 0) {

@@ -58,7 +58,7 @@ class RelaySelectorTest {
             }
             assertThat(selector.getRelays()).hasSize(2).doesNotHaveDuplicates();
             outageMillis += IntStream.of(selector.getRelays()).anyMatch(this::isRunning) ? 0 : TICK_MILLIS;
-            selector.advanceTime(TICK_MILLIS, this::isRunning);
+            selector.advanceTime(TICK_MILLIS, this::isRunning, relay -> states[relay] == State.STOPPED);
             candidates = selector.startSearch(
                     () -> IntStream.range(0, RELAY_COUNT).boxed().toList());
             searchCount += candidates.isEmpty() ? 0 : 1;
@@ -89,6 +89,25 @@ class RelaySelectorTest {
         simulation.advanceTime(TICK_MILLIS);
         Arrays.fill(simulation.states, 0, 2, State.STOPPED);
         assertThat(simulation.advanceTime(60_000)).isEqualTo(1_000);
+    }
+
+    @Test
+    void hostStaysWithBusyRelaysAndLeavesHungOnesWithinASecondOnceTheLoadHasEnded() {
+        for (int seed = 0; seed < 20; seed++) {
+            Simulation seeded = new Simulation(seed);
+            seeded.selector = new RelaySelector(new int[] {0, 1}, 10_000);
+            for (int round = 0; round < 100; round++) {
+                Arrays.fill(seeded.states, State.HUNG);
+                seeded.advanceTime(1_000 + seeded.random.nextInt(2_000));
+                Arrays.fill(seeded.states, State.RUNNING);
+                seeded.advanceTime(1 + seeded.random.nextInt(5_000));
+            }
+            assertThat(seeded.searchCount).as("the searches of seed %d", seed).isZero();
+
+            seeded.advanceTime(100_000);
+            Arrays.fill(seeded.states, 0, 2, State.HUNG);
+            assertThat(seeded.advanceTime(60_000)).isEqualTo(1_000);
+        }
     }
 
     @Test

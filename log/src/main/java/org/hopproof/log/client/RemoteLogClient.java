@@ -411,7 +411,14 @@ public final class RemoteLogClient implements LogClient, RegisterClient {
 
         @Override
         public CompletableFuture<HostRelays> fetchRelays() {
-            return caller.callAny(Method.LIST_RELAYS, new byte[0], HostRelays::readFrom);
+            return caller.call(Method.LIST_RELAYS, new byte[0], HostRelays::readFrom, true)
+                    .thenApply(response -> {
+                        if (response.value().waitMillis() > 0) {
+                            // The waiting hosts of a general start would use up the replica's descriptors.
+                            caller.closeConnection(response.server());
+                        }
+                        return response.value();
+                    });
         }
 
         @Override

@@ -42,6 +42,9 @@ final class ReplicaCaller {
     private static final long APPEND_TIMEOUT_MILLIS = 15_000;
     private static final long MAX_RETRY_DELAY_MILLIS = 250;
 
+    /** An attempt that fails after this time counts as a timeout. */
+    private static final long MIN_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
+
     /** Longer than the interval of a host that has no relay. */
     private static final long IDLE_TIMEOUT_MILLIS = 7000;
 
@@ -133,6 +136,13 @@ final class ReplicaCaller {
         return connections.computeIfAbsent(replica, this::createConnection);
     }
 
+    void closeConnection(HostRecord replica) {
+        RpcClient connection = connections.remove(replica);
+        if (connection != null) {
+            connection.close();
+        }
+    }
+
     RpcClient createConnection(HostRecord replica) {
         return createConnection(transport, replica).setIdleTimeout(IDLE_TIMEOUT_MILLIS);
     }
@@ -200,6 +210,7 @@ final class ReplicaCaller {
         private final boolean isRetried;
         private final long startNanos = System.nanoTime();
         private final Set<HostRecord> replicasWithoutBlock = new HashSet<>();
+        private long sentNanos;
         private int failureCount;
         private int denialCount;
 
@@ -229,6 +240,7 @@ final class ReplicaCaller {
                 return;
             }
             concurrentCount++;
+            sentNanos = System.nanoTime();
             HostRecord selected = selector.selectReplica(knownReplicas.getReplicas());
             getConnection(selected).call(method, payload, reader).whenComplete((value, failure) -> {
                 concurrentCount--;
@@ -245,6 +257,15 @@ final class ReplicaCaller {
             });
         }
 
+        private RetryPacer.Failure classifyFailure(RpcException failure) {
+            if (failure.isShed()) {
+                return RetryPacer.Failure.SHED;
+            }
+            return System.nanoTime() - sentNanos >= MIN_TIMEOUT_NANOS
+                    ? RetryPacer.Failure.TIMEOUT
+                    : RetryPacer.Failure.PROMPT;
+        }
+
         private void handleFailure(HostRecord failed, RpcException failure) {
             failureCount++;
             if (failure.getCode() == RpcException.Code.NOT_FOUND) {
@@ -253,7 +274,7 @@ final class ReplicaCaller {
             if (failure.getCode() == RpcException.Code.UNAVAILABLE
                     || failure.getCode() == RpcException.Code.NOT_FOUND) {
                 leaveReplica(failed);
-                pacer.recordFailure(System.nanoTime(), failure.isShed());
+                pacer.recordFailure(System.nanoTime(), classifyFailure(failure));
             } else if (failure.getCode() == RpcException.Code.DENIED) {
                 signerCursor = (signerCursor + 1) % signers.size();
                 denialCount++;

@@ -23,6 +23,17 @@ final class RetryPacer {
     /** A shed connection still costs a replica a fifth of a handshake. 100,000 hosts then make about 6,000 attempts a second. */
     private static final long MAX_SHED_PAUSE_NANOS = TimeUnit.SECONDS.toNanos(20);
 
+    /** A replica drops packets or queues requests under load, so a timeout multiplies both limits on the pause by this. */
+    private static final int TIMEOUT_FACTOR = 4;
+
+    enum Failure {
+        /** A failure that came at once and is no sign of load, such as a closed port. */
+        PROMPT,
+        TIMEOUT,
+        /** The replica closed the connection before any response. */
+        SHED
+    }
+
     private final RandomGenerator random;
 
     /** Before its first sync, a client must assume a large federation. */
@@ -46,17 +57,18 @@ final class RetryPacer {
     }
 
     /** Failures that are far apart, as of a host that connects only to write, are no outage. */
-    void recordFailure(long nowNanos, boolean isShed) {
+    void recordFailure(long nowNanos, Failure failure) {
         if (!isFailing || nowNanos - dueNanos > 2 * MAX_PAUSE_NANOS) {
             isFailing = true;
             firstFailureNanos = nowNanos;
             shedPauseNanos = 0;
         }
-        shedPauseNanos = isShed
+        shedPauseNanos = failure == Failure.SHED
                 ? Math.min(MAX_SHED_PAUSE_NANOS, Math.max(MIN_SHED_PAUSE_NANOS, 2 * shedPauseNanos))
                 : shedPauseNanos;
+        long outagePauseNanos = Math.min(maxPauseNanos, (nowNanos - firstFailureNanos) / OUTAGE_DIVISOR);
         long pauseNanos =
-                Math.max(shedPauseNanos, Math.min(maxPauseNanos, (nowNanos - firstFailureNanos) / OUTAGE_DIVISOR));
+                Math.max(shedPauseNanos, (failure == Failure.TIMEOUT ? TIMEOUT_FACTOR : 1) * outagePauseNanos);
         dueNanos = nowNanos + random.nextLong(pauseNanos / 2, pauseNanos + 1);
     }
 

@@ -138,6 +138,17 @@ public final class Directory {
         return networks == older.networks;
     }
 
+    /** Returns whether {@code older} lists as many networks, with the same agreement keys. It reads only the rows that the two do not share. */
+    @SuppressWarnings("ReferenceEquality")
+    public boolean hasSameAgreementKeys(Directory older) {
+        boolean isSame = networks.length == older.networks.length;
+        for (int index = 0; isSame && networks != older.networks && index < networks.length; index++) {
+            isSame = networks[index] == older.networks[index]
+                    || Arrays.equals(getAgreementKey(index), older.getAgreementKey(index));
+        }
+        return isSame;
+    }
+
     /** Returns true if this directory was built from {@code older} with no change to any host, route or relay. A ledger checkpoint is no change. */
     public boolean sharesHosts(Directory older) {
         return hostsVersion == older.hostsVersion;

@@ -21,8 +21,13 @@ import org.hopproof.net.HostRecord;
  * What a host needs of the directory to read through relays.
  *
  * @param relays the shared relays of its route; none if it is not bound or has no route
+ * @param waitMillis if positive, too many hosts are joining, and this one should ask again after that time
  */
-public record HostRelays(List<HostRecord> relays, int hostCount) {
+public record HostRelays(List<HostRecord> relays, int hostCount, int waitMillis) {
+    public HostRelays(List<HostRecord> relays, int hostCount) {
+        this(relays, hostCount, 0);
+    }
+
     public static HostRelays find(Directory directory, Fingerprint host) {
         int hostIndex = directory.findHostIndex(host);
         HostRoute route =
@@ -57,7 +62,8 @@ public record HostRelays(List<HostRecord> relays, int hostCount) {
     }
 
     public byte[] toBytes() {
-        HeadProto.HostRelays.Builder message = HeadProto.HostRelays.newBuilder().setHostCount(hostCount);
+        HeadProto.HostRelays.Builder message =
+                HeadProto.HostRelays.newBuilder().setHostCount(hostCount).setWaitMillis(waitMillis);
         relays.forEach(relay -> message.addRelays(Messages.wrapBytes(Binary.encode(relay::writeTo))));
         return message.build().toByteArray();
     }
@@ -68,6 +74,7 @@ public record HostRelays(List<HostRecord> relays, int hostCount) {
                 message.getRelaysList().stream()
                         .map(relay -> Binary.decode(relay.toByteArray(), HostRecord::readFrom))
                         .toList(),
-                message.getHostCount());
+                message.getHostCount(),
+                message.getWaitMillis());
     }
 }

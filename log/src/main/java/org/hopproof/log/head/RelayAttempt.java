@@ -276,7 +276,9 @@ final class RelayAttempt {
     }
 
     private void callRelay(RelayMethod method, MessageLite message, ResponseHandler handler) {
-        long timeoutMillis = method == RelayMethod.READ_SNAPSHOT ? CHUNK_TIMEOUT_MILLIS : CALL_TIMEOUT_MILLIS;
+        long sentMillis = reader.getNowMillis();
+        long timeoutMillis = (method == RelayMethod.READ_SNAPSHOT ? CHUNK_TIMEOUT_MILLIS : CALL_TIMEOUT_MILLIS)
+                + reader.getMargin().getMillis(sentMillis);
         CompletableFuture<byte[]> response =
                 reader.ports.callRelay(relay, method, message.toByteArray()).copy();
         Runnable cancelTimeout = reader.ports.scheduleTask(
@@ -285,6 +287,8 @@ final class RelayAttempt {
                         RpcException.createUnavailable("no response to " + method + " in " + timeoutMillis + " ms")));
         response.whenComplete((payload, failure) -> {
             cancelTimeout.run();
+            long nowMillis = reader.getNowMillis();
+            reader.getMargin().recordDelay(nowMillis, nowMillis - sentMillis);
             (failure == null ? findNextStep(handler, payload) : findNextStep(method, RpcException.from(failure))).run();
         });
     }
@@ -299,10 +303,14 @@ final class RelayAttempt {
 
     private Runnable findNextStep(RelayMethod method, RpcException failure) {
         String message = String.valueOf(failure.getMessage());
-        boolean isAboutReplica = (method == RelayMethod.FETCH_KEY || method == RelayMethod.READ_HEAD)
-                && (failure.getCode() == RpcException.Code.NOT_FOUND
-                        || failure.getCode() == RpcException.Code.OVERLOADED);
-        return isAboutReplica ? () -> tryNextReplica(message) : () -> listener.accept(new Failure(message, false));
+        return (method == RelayMethod.FETCH_KEY || method == RelayMethod.READ_HEAD) && isAboutReplica(failure)
+                ? () -> tryNextReplica(message)
+                : () -> listener.accept(new Failure(message, false));
+    }
+
+    /** Returns whether {@code failure}, of a request that a relay passes on, says that the replica is unavailable or busy. */
+    static boolean isAboutReplica(RpcException failure) {
+        return failure.getCode() == RpcException.Code.NOT_FOUND || failure.getCode() == RpcException.Code.OVERLOADED;
     }
 
     private final class Download {

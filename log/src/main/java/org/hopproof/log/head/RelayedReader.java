@@ -25,6 +25,7 @@ import org.hopproof.net.Clock;
 import org.hopproof.net.Fingerprint;
 import org.hopproof.net.HostRecord;
 import org.hopproof.net.Identity;
+import org.hopproof.net.TimeoutMargin;
 import org.hopproof.net.rpc.RpcException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -47,7 +48,8 @@ import org.slf4j.LoggerFactory;
  *
  * A busy replica may refuse a direct read with many blocks, which then counts as failed.
  *
- * A sync that somebody waits for also reads directly once it has taken HEDGE_MILLIS, and the first result counts.
+ * A sync that somebody waits for also reads directly once it has taken HEDGE_MILLIS, and the first result counts. That time and the
+ * timeouts at relays have a TimeoutMargin, so that a host stays with a relay that is only busy.
  *
  * A sync may instead begin directly: to fetch registers, after a write, or for lack of a route. A busy replica then names relays, and
  * the rounds run as for a host without a directory. If the result needs registers or a member's grant, a direct read from the new head follows.
@@ -91,6 +93,9 @@ public final class RelayedReader {
     /** An outage this short is usually an election. */
     private static final long ELECTION_MILLIS = 5000;
 
+    /** Members that keep all of a replica's slots occupied can delay a new host only this long. */
+    private static final long MAX_JOIN_WAIT_MILLIS = 15 * 60_000;
+
     private static final long NO_OUTAGE = Long.MIN_VALUE;
 
     final Ports ports;
@@ -120,6 +125,9 @@ public final class RelayedReader {
 
     /** The result of the first snapshot, until the caller has a directory. A later step of its first sync may fail. */
     private @Nullable Directory firstDirectory;
+
+    /** Null before the first sync through a relay. */
+    private @Nullable TimeoutMargin margin;
 
     /** When a direct read is due in the present outage. */
     private long outageDueMillis = NO_OUTAGE;
@@ -153,11 +161,25 @@ public final class RelayedReader {
 
     private CompletableFuture<SyncResult> syncFrom(Directory known, SyncRequest request) {
         return (known.getHeight() == 0
-                        ? ports.fetchRelays()
+                        ? fetchRelays(getNowMillis() + MAX_JOIN_WAIT_MILLIS)
                         : CompletableFuture.completedFuture(HostRelays.find(known, self)))
                 .thenCompose(found -> found.relays().isEmpty()
                         ? syncDirectly(known, request, true)
                         : new Sync(known, request, found, known.getHeight() == 0).start());
+    }
+
+    /** Waits for as long as the replica says that too many hosts are joining, but does not ask again after {@code deadlineMillis}. */
+    private CompletableFuture<HostRelays> fetchRelays(long deadlineMillis) {
+        return ports.fetchRelays().thenCompose(found -> {
+            long waitMillis = Math.min(found.waitMillis(), deadlineMillis - getNowMillis());
+            if (waitMillis <= 0) {
+                return CompletableFuture.completedFuture(found);
+            }
+            LOGGER.info("many hosts are joining the federation; this one asks again in {} ms", waitMillis);
+            CompletableFuture<Void> due = new CompletableFuture<>();
+            ports.scheduleTask(waitMillis, () -> due.complete(null));
+            return due.thenCompose(unused -> fetchRelays(deadlineMillis));
+        });
     }
 
     /** Reads at a replica, and gets the missing blocks from a relay if the replica asks for that. */
@@ -180,6 +202,19 @@ public final class RelayedReader {
             return CompletableFuture.failedFuture(
                     RpcException.createUnavailable("no relay of the route has carried a read"));
         }
+        CompletableFuture<byte[]> outcomes = new CompletableFuture<>();
+        // In a general restart the appends wait for the log's limit on all commands, and the hosts must not give up
+        // together.
+        Runnable cancelTimeout = ports.scheduleTask(
+                RelayAttempt.CALL_TIMEOUT_MILLIS
+                        + random.nextLong(1 + DIRECT_WINDOW_MILLIS_PER_HOST * read.hostCount / 2),
+                () -> outcomes.completeExceptionally(RpcException.createUnavailable("no response to an append")));
+        sendAppend(read, commands, outcomes);
+        return outcomes.whenComplete((unused, failure) -> cancelTimeout.run());
+    }
+
+    /** An election fails all appends that wait at the relays. They are repeated there, or all hosts would connect to the replicas. */
+    private void sendAppend(LastRead read, byte[] commands, CompletableFuture<byte[]> outcomes) {
         SealedAppend append =
                 SealedAppend.seal(self, Objects.requireNonNull(keysByReplica.get(read.replica)), commands);
         byte[] request = HeadProto.RelayedRead.newBuilder()
@@ -187,15 +222,25 @@ public final class RelayedReader {
                 .setSealedRequest(Messages.wrapBytes(append.getSealedRequest()))
                 .build()
                 .toByteArray();
-        CompletableFuture<byte[]> outcomes =
-                ports.callRelay(read.relay, RelayMethod.APPEND, request).thenApply(append::openReply);
-        // In a general restart the appends wait for the log's limit on all commands, and the hosts must not give up
-        // together.
-        Runnable cancelTimeout = ports.scheduleTask(
-                RelayAttempt.CALL_TIMEOUT_MILLIS
-                        + random.nextLong(1 + DIRECT_WINDOW_MILLIS_PER_HOST * read.hostCount / 2),
-                () -> outcomes.completeExceptionally(RpcException.createUnavailable("no response to an append")));
-        return outcomes.whenComplete((unused, failure) -> cancelTimeout.run());
+        ports.callRelay(read.relay, RelayMethod.APPEND, request)
+                .thenApply(append::openReply)
+                .whenComplete((reply, failure) -> {
+                    if (failure == null) {
+                        outcomes.complete(reply);
+                    } else if (RelayAttempt.isAboutReplica(RpcException.from(failure))) {
+                        long intervalMillis = LogMirror.getIntervalMillis(read.hostCount);
+                        ports.scheduleTask(random.nextLong(intervalMillis / 2, intervalMillis), () -> {
+                            if (!outcomes.isDone()) {
+                                sendAppend(
+                                        lastRead != null && lastRead.relay.equals(read.relay) ? lastRead : read,
+                                        commands,
+                                        outcomes);
+                            }
+                        });
+                    } else {
+                        outcomes.completeExceptionally(failure);
+                    }
+                });
     }
 
     ReadKeys createOwnKeys() {
@@ -204,6 +249,20 @@ public final class RelayedReader {
 
     long getNowMillis() {
         return TimeUnit.NANOSECONDS.toMillis(clock.getMonotonicNanos());
+    }
+
+    /** Returns the margin of the timeouts at relays. */
+    TimeoutMargin getMargin() {
+        return Objects.requireNonNull(margin);
+    }
+
+    /** A small federation cannot keep its relays busy, and has no margin. With the largest, a host outlasts two hung relays within its lease. */
+    private void limitMargin(int hostCount) {
+        long maxMillis = LogMirror.getIntervalMillis(hostCount) - LogMirror.getIntervalMillis(0);
+        if (margin == null) {
+            margin = new TimeoutMargin(getNowMillis(), maxMillis);
+        }
+        margin.setMaxMillis(maxMillis);
     }
 
     private Backoff getBackoff(HostRecord relay) {
@@ -238,8 +297,10 @@ public final class RelayedReader {
 
         CompletableFuture<SyncResult> start() {
             relayBackoffs.keySet().retainAll(relays);
+            limitMargin(hostCount);
             if (!request.isPeriodic() && !isCostly) {
-                Runnable cancelHedge = ports.scheduleTask(HEDGE_MILLIS, this::hedgeDirectly);
+                Runnable cancelHedge =
+                        ports.scheduleTask(HEDGE_MILLIS + getMargin().getMillis(startMillis), this::hedgeDirectly);
                 result.whenComplete((synced, failure) -> cancelHedge.run());
             }
             startRound();

@@ -28,6 +28,9 @@ final class GroupCommitter implements AutoCloseable {
     /** 10 ms at 100,000 ASNs. */
     private static final long INTERVAL_NANOS_PER_ASN = 100;
 
+    /** 100 ms at 100,000 hosts. Every host receives 40 bytes and computes two hashes for each block, besides its commands. */
+    private static final long INTERVAL_NANOS_PER_HOST = 1000;
+
     private static final long LIMITED_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
     /** Several, so that a proposal does not wait a whole round trip between the replicas for the previous entry. */
@@ -94,7 +97,11 @@ final class GroupCommitter implements AutoCloseable {
         isPaused = true;
         thread.schedule(
                 this::resumeReplication,
-                entry.isEmpty() ? LIMITED_INTERVAL_NANOS : INTERVAL_NANOS_PER_ASN * directory.getSize(),
+                entry.isEmpty()
+                        ? LIMITED_INTERVAL_NANOS
+                        : Math.max(
+                                INTERVAL_NANOS_PER_ASN * directory.getSize(),
+                                INTERVAL_NANOS_PER_HOST * directory.getHostCount()),
                 TimeUnit.NANOSECONDS);
         if (!entry.isEmpty()) {
             uncommittedCount++;

@@ -131,7 +131,8 @@ public final class LogReplica implements AutoCloseable {
         consensus =
                 new Consensus(record, data.raftFile(), stateMachine, peers, historyFetcher, ciphertextFetcher, stopped);
         clients = new ClientService(consensus, feed, ciphertexts, reader, ciphertextReader, environment.clock());
-        relayedReads = new RelayedReadService(identity, clients, feed, history, this::getVoters, reader);
+        relayedReads =
+                new RelayedReadService(identity, clients, feed, history, this::getVoters, reader, environment.clock());
         committer = new GroupCommitter(consensus, feed, internals.relayBytesPerSecond());
         writes = new WriteService(clients, consensus, committer, feed, verifier);
         recovery = new Recovery(

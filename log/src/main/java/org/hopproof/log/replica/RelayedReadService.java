@@ -11,6 +11,8 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.hopproof.log.directory.Directory;
 import org.hopproof.log.directory.Outcome;
@@ -24,6 +26,7 @@ import org.hopproof.log.proto.HeadProto;
 import org.hopproof.log.storage.HistoryFile;
 import org.hopproof.log.wire.Messages;
 import org.hopproof.net.Binary;
+import org.hopproof.net.Clock;
 import org.hopproof.net.Fingerprint;
 import org.hopproof.net.HostRecord;
 import org.hopproof.net.Identity;
@@ -37,6 +40,8 @@ final class RelayedReadService implements AutoCloseable {
     private final HistoryFile history;
     private final Supplier<List<HostRecord>> voters;
     private final Executor reader;
+    private final Clock clock;
+    private final JoinQueue joinQueue = new JoinQueue();
 
     /** A key takes a hundred times as long as a read, and must delay none. The limit on a connection's requests bounds the queue. */
     private final ExecutorService keySealer = Executors.newFixedThreadPool(
@@ -49,7 +54,9 @@ final class RelayedReadService implements AutoCloseable {
             DirectoryFeed feed,
             HistoryFile history,
             Supplier<List<HostRecord>> voters,
-            Executor reader) {
+            Executor reader,
+            Clock clock) {
+        this.clock = clock;
         keys = new ReadKeys(identity);
         this.clients = clients;
         this.feed = feed;
@@ -105,12 +112,36 @@ final class RelayedReadService implements AutoCloseable {
                         String.valueOf(RpcException.from(failure).getMessage()))));
     }
 
+    /** Answers the first request of a host without a directory. A deferral needs no leader. */
     CompletableFuture<ByteBuf> listRelays(ClientService.Client host) {
-        return clients.serveRead(
-                host,
-                () -> clients.waitUntilCurrent()
-                        .thenApply(ignored -> Unpooled.wrappedBuffer(
-                                HostRelays.find(feed.getDirectory(), host.key()).toBytes())));
+        return clients.serveRead(host, () -> {
+            int waitMillis = requestJoin(host);
+            CompletableFuture<HostRelays> relays = waitMillis > 0
+                    ? CompletableFuture.completedFuture(
+                            new HostRelays(List.of(), feed.getDirectory().getHostCount(), waitMillis))
+                    : clients.waitUntilCurrent().thenApply(ignored -> HostRelays.find(feed.getDirectory(), host.key()));
+            return relays.thenApply(found -> Unpooled.wrappedBuffer(found.toBytes()));
+        });
+    }
+
+    /** Returns the milliseconds that {@code host} must wait. Only a member's host without a route does. */
+    private int requestJoin(ClientService.Client host) {
+        Directory directory = feed.getDirectory();
+        Predicate<Fingerprint> hasRoute = key -> {
+            int hostIndex = directory.findHostIndex(key);
+            return hostIndex >= 0 && directory.findHostRoute(hostIndex) != null;
+        };
+        if (!host.grant().isFromMember(directory) || hasRoute.test(host.key())) {
+            return 0;
+        }
+        synchronized (joinQueue) {
+            return (int) joinQueue.requestSlot(
+                    host.grant().asn(),
+                    host.key(),
+                    directory.countSharedRelays(),
+                    hasRoute,
+                    TimeUnit.NANOSECONDS.toMillis(clock.getMonotonicNanos()));
+        }
     }
 
     boolean isSharedRelay(Fingerprint key) {

@@ -15,7 +15,7 @@ class RetryPacerTest {
         long endNanos = nowNanos + duration.toNanos();
         while (nowNanos < endNanos) {
             nowNanos += pacer.getWaitNanos(nowNanos) + Duration.ofMillis(10).toNanos();
-            pacer.recordFailure(nowNanos, false);
+            pacer.recordFailure(nowNanos, RetryPacer.Failure.PROMPT);
         }
         return Duration.ofNanos(pacer.getWaitNanos(nowNanos));
     }
@@ -36,12 +36,26 @@ class RetryPacerTest {
         pacer.setHostCount(20);
         for (long maxMillis : new long[] {250, 500, 1000, 2000, 4000, 8000, 16_000, 20_000, 20_000}) {
             nowNanos += pacer.getWaitNanos(nowNanos);
-            pacer.recordFailure(nowNanos, true);
+            pacer.recordFailure(nowNanos, RetryPacer.Failure.SHED);
             assertThat(pacer.getWaitNanos(nowNanos) / 1_000_000).isBetween(maxMillis / 2, maxMillis);
         }
 
         pacer.recordSuccess();
         assertThat(failFor(Duration.ofSeconds(1))).isLessThanOrEqualTo(Duration.ofMillis(1));
+    }
+
+    @Test
+    void timeoutsOfAGeneralStartBackOffFurtherThanPromptFailures() {
+        for (int count = 0; count < 12; count++) {
+            nowNanos += pacer.getWaitNanos(nowNanos) + Duration.ofMillis(1500).toNanos();
+            pacer.recordFailure(nowNanos, RetryPacer.Failure.TIMEOUT);
+        }
+        assertThat(Duration.ofNanos(pacer.getWaitNanos(nowNanos)))
+                .isBetween(Duration.ofSeconds(10), Duration.ofSeconds(20));
+
+        pacer.setHostCount(20);
+        pacer.recordFailure(nowNanos, RetryPacer.Failure.TIMEOUT);
+        assertThat(Duration.ofNanos(pacer.getWaitNanos(nowNanos))).isLessThanOrEqualTo(Duration.ofMillis(4));
     }
 
     @Test
@@ -52,9 +66,9 @@ class RetryPacerTest {
 
     @Test
     void failureLongAfterAnotherStartsANewOutage() {
-        pacer.recordFailure(0, false);
+        pacer.recordFailure(0, RetryPacer.Failure.PROMPT);
         nowNanos = Duration.ofHours(1).toNanos();
-        pacer.recordFailure(nowNanos, false);
+        pacer.recordFailure(nowNanos, RetryPacer.Failure.PROMPT);
         assertThat(pacer.getWaitNanos(nowNanos)).isZero();
     }
 }

@@ -54,6 +54,13 @@ public final class RelayReport {
                         .allMatch(index -> isSimilar(getRoundTripMillis(index), older.getRoundTripMillis(index)));
     }
 
+    /** Returns whether it differs from {@code older} at most in the round trips to reachable relays. */
+    public boolean hasSameStates(RelayReport older) {
+        return lacksMemory == older.lacksMemory
+                && IntStream.range(0, roundTripMillis.length)
+                        .allMatch(index -> (getRoundTripMillis(index) < 0) == (older.getRoundTripMillis(index) < 0));
+    }
+
     /** Either round trip may be {@link #UNREACHABLE}. */
     public static boolean isSimilar(int firstMillis, int secondMillis) {
         return (firstMillis < 0) == (secondMillis < 0) && Math.abs(firstMillis - secondMillis) < Timing.NEAR_MILLIS / 2;

@@ -32,17 +32,17 @@ final class ReplicaQueue {
 
     private record Read(HeadProto.HeadBatch.Read message, CompletableFuture<Reply> reply, long arrivalMillis) {}
 
-    private record KeyRequest(byte[] hostPublicKey, CompletableFuture<byte[]> sealedKey) {}
+    private record KeyRequest(byte[] hostPublicKey, CompletableFuture<byte[]> sealedKey, long arrivalMillis) {}
 
     /** Together below a replica's limit on the pending requests of a connection. */
     private static final int MAX_BATCHES_IN_FLIGHT = 8;
 
-    private static final int MAX_KEYS_IN_FLIGHT = 16;
+    private static final int MAX_KEYS_IN_FLIGHT = 8;
     private static final int MAX_WAITING_KEY_COUNT = 32;
     private static final int MAX_WAITING_READ_COUNT = 8192;
 
     /** A read waits at most this part of the interval between a host's syncs. */
-    private static final int BATCHES_PER_INTERVAL = 100;
+    private static final int BATCHES_PER_INTERVAL = 50;
 
     /** Below a host's timeout. A host that blamed this relay for a slow replica would reconnect, and so would all others. */
     private static final long REPLY_TIMEOUT_MILLIS = 2000;
@@ -88,7 +88,7 @@ final class ReplicaQueue {
 
     CompletableFuture<byte[]> fetchKey(byte[] hostPublicKey) throws RpcException {
         requireCapacity(waitingKeys.size() < MAX_WAITING_KEY_COUNT);
-        KeyRequest request = new KeyRequest(hostPublicKey, new CompletableFuture<>());
+        KeyRequest request = new KeyRequest(hostPublicKey, new CompletableFuture<>(), getNowMillis());
         waitingKeys.add(request);
         ports.scheduleTask(REPLY_TIMEOUT_MILLIS, () -> request.sealedKey().completeExceptionally(createTimeout()));
         sendKeyRequests();
@@ -104,9 +104,13 @@ final class ReplicaQueue {
             throw new RpcException(RpcException.Code.NOT_FOUND, failure);
         }
         if (!hasCapacity) {
-            throw new RpcException(
-                    RpcException.Code.OVERLOADED, "too many requests wait for replica " + replica.address());
+            throw createOverloaded();
         }
+    }
+
+    private RpcException createOverloaded() {
+        return new RpcException(
+                RpcException.Code.OVERLOADED, "too many requests wait for replica " + replica.address());
     }
 
     private void sendBatchIfDue() {
@@ -185,7 +189,9 @@ final class ReplicaQueue {
     private void sendKeyRequests() {
         while (keysInFlight < MAX_KEYS_IN_FLIGHT && !waitingKeys.isEmpty()) {
             KeyRequest request = waitingKeys.remove();
-            if (request.sealedKey().isDone()) {
+            if (getNowMillis() - request.arrivalMillis() > REPLY_TIMEOUT_MILLIS / 2) {
+                // The key would probably arrive after the timeout.
+                request.sealedKey().completeExceptionally(createOverloaded());
                 continue;
             }
             keysInFlight++;

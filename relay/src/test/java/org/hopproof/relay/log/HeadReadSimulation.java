@@ -27,6 +27,7 @@ import org.hopproof.log.head.ReadKeys;
 import org.hopproof.log.head.RedirectException;
 import org.hopproof.log.head.RelayMethod;
 import org.hopproof.log.head.RelayedReader;
+import org.hopproof.log.head.SealedAppend;
 import org.hopproof.log.head.SyncResult;
 import org.hopproof.log.proto.HeadProto;
 import org.hopproof.log.register.CiphertextHash;
@@ -96,6 +97,15 @@ final class HeadReadSimulation {
 
     /** The replica that takes 10 s to fail each request, or -1. */
     int slowReplica = -1;
+
+    /** The host count that a replica states to a host without a directory, if positive. */
+    int statedHostCount;
+
+    /** Until this time, a replica has a host without a directory wait for 10 s. */
+    long joinMillis;
+
+    /** How long each request waits at a relay. */
+    long relayQueueMillis;
 
     HeadReadSimulation(long seed) {
         random = new Random(seed);
@@ -220,6 +230,10 @@ final class HeadReadSimulation {
                 if (stoppedReplicas.contains(index) || stoppedReplicas.size() > REPLICA_COUNT / 2) {
                     return createTimeout();
                 }
+                if (method == Method.APPEND_SEALED) {
+                    return CompletableFuture.completedFuture(
+                            SealedAppend.open(replicaKeys, payload).sealReply(new byte[] {1}));
+                }
                 if (method == Method.FETCH_KEY) {
                     return CompletableFuture.completedFuture(replicaKeys.sealKey(payload));
                 }
@@ -258,6 +272,7 @@ final class HeadReadSimulation {
         Directory directory;
         int relayedCount;
         int directCount;
+        int listCount;
         int snapshotChunkCount;
 
         /** The snapshots that replicas have sent, and the longest sync. */
@@ -272,7 +287,7 @@ final class HeadReadSimulation {
         long maxAgeMillis;
 
         private final int index;
-        private RelayedReader reader;
+        RelayedReader reader;
         private CiphertextHash storedHash;
         private CiphertextHash knownHash = CiphertextHash.ZERO;
         private long freshMillis;
@@ -360,7 +375,14 @@ final class HeadReadSimulation {
                         .getBlockHeight();
             }
             snapshotChunkCount += method == RelayMethod.READ_SNAPSHOT ? 1 : 0;
-            return sendMessage(() -> relays.get(RELAYS.indexOf(relay)).handleRequest(key, method, payload));
+            Supplier<CompletableFuture<byte[]>> receiver =
+                    () -> relays.get(RELAYS.indexOf(relay)).handleRequest(key, method, payload);
+            if (relayQueueMillis == 0) {
+                return sendMessage(receiver);
+            }
+            CompletableFuture<Void> dequeued = new CompletableFuture<>();
+            time.scheduleTask(relayQueueMillis, () -> dequeued.complete(null));
+            return dequeued.thenCompose(unused -> sendMessage(receiver));
         }
 
         @Override
@@ -370,7 +392,12 @@ final class HeadReadSimulation {
 
         @Override
         public CompletableFuture<HostRelays> fetchRelays() {
-            return sendMessage(() -> CompletableFuture.completedFuture(HostRelays.find(log.getDirectory(), key)));
+            listCount++;
+            HostRelays found = HostRelays.find(log.getDirectory(), key);
+            HostRelays response = time.getWallMillis() < joinMillis
+                    ? new HostRelays(List.of(), found.hostCount(), 10_000)
+                    : new HostRelays(found.relays(), Math.max(statedHostCount, found.hostCount()));
+            return sendMessage(() -> CompletableFuture.completedFuture(response));
         }
 
         @Override

@@ -4,11 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.hopproof.log.client.LogView;
 import org.hopproof.log.directory.Commands;
 import org.hopproof.log.directory.Directory;
+import org.hopproof.log.directory.HostRoute;
 import org.hopproof.log.wire.SessionGrant;
 import org.hopproof.net.Fingerprint;
 import org.junit.jupiter.api.Test;
@@ -255,6 +257,58 @@ class HeadReadSimulationTest {
         simulation.areReplicasBusy = false;
         simulation.time.runFor(MINUTE_MILLIS);
         assertThat(simulation.hosts).allMatch(host -> host.getAgeMillis() < LogView.USABLE_MILLIS);
+    }
+
+    @Test
+    void deferredHostAsksOnlyAtTheStatedTimesAndThenJoins() {
+        HeadReadSimulation simulation = new HeadReadSimulation(10);
+        simulation.joinMillis = simulation.time.getWallMillis() + MINUTE_MILLIS;
+        simulation.start();
+        simulation.time.runFor(MINUTE_MILLIS);
+        assertThat(simulation.hosts)
+                .allMatch(host -> host.listCount == 6 && host.directCount + host.snapshotChunkCount == 0);
+
+        simulation.time.runFor(MINUTE_MILLIS);
+        assertThat(simulation.hosts).allMatch(host -> host.getAgeMillis() < LogView.USABLE_MILLIS);
+    }
+
+    @Test
+    void hostThatIsAlwaysDeferredJoinsAfterAQuarterOfAnHour() {
+        HeadReadSimulation simulation = new HeadReadSimulation(11);
+        simulation.joinMillis = Long.MAX_VALUE;
+        simulation.hosts.forEach(HeadReadSimulation.Host::startSync);
+        simulation.time.runFor(16 * MINUTE_MILLIS);
+
+        assertThat(simulation.hosts).allMatch(host -> host.getAgeMillis() < LogView.USABLE_MILLIS);
+    }
+
+    @ParameterizedTest
+    @MethodSource("listSeeds")
+    void startingHostOfALargeFederationStaysWithABusyRelay(long seed) {
+        HeadReadSimulation simulation = new HeadReadSimulation(seed);
+        simulation.statedHostCount = 100_000;
+        simulation.relayQueueMillis = 5_000;
+        simulation.hosts.forEach(HeadReadSimulation.Host::startSync);
+        simulation.time.runFor(25_000);
+
+        assertThat(simulation.hosts)
+                .allMatch(host -> host.relayedCount > 0 && host.disconnectCount + host.directCount == 0);
+    }
+
+    @Test
+    void routeIsAppendedThroughTheRelayAlthoughTheFirstAttemptFails() {
+        HeadReadSimulation simulation = startSimulation(12);
+        HeadReadSimulation.Host host = simulation.hosts.get(0);
+        simulation.time.runFor(MINUTE_MILLIS);
+        runUntilNextSync(simulation, host);
+        simulation.stoppedReplicas.addAll(List.of(0, 1));
+        CompletableFuture<byte[]> outcomes =
+                host.reader.appendRoute(new HostRoute(new byte[32], new int[] {0, 1}), new byte[8]);
+        simulation.time.runFor(500);
+        simulation.stoppedReplicas.clear();
+        simulation.time.runFor(3_000);
+
+        assertThat(outcomes).isCompleted();
     }
 
     @Test
