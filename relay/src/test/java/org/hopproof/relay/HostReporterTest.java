@@ -18,7 +18,8 @@ class HostReporterTest {
     private static final int TICKS_PER_MINUTE = 60_000 / Timing.TICK_MILLIS;
 
     private final MockTicker ticker = Ticker.newMockTicker();
-    private final EmbeddedChannel channel = EmbeddedChannel.builder().ticker(ticker).build();
+    private final EmbeddedChannel channel =
+            EmbeddedChannel.builder().ticker(ticker).build();
     private final Forwarder forwarder = new Forwarder(relayIndex -> {});
     private final HostReporter reporter = new HostReporter(forwarder);
 
