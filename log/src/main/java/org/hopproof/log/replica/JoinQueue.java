@@ -39,7 +39,7 @@ final class JoinQueue {
     /** In ascending order of time. */
     private final Int2LongLinkedOpenHashMap retryMillisByAsn = new Int2LongLinkedOpenHashMap();
 
-    private double lastRetryMillis = Double.NEGATIVE_INFINITY;
+    private long lastRetryMillis = Long.MIN_VALUE;
     private long nextReleaseMillis = Long.MIN_VALUE;
 
     /** Returns 0 if {@code host} of the member {@code asn} may join now, or the time in milliseconds after which it should ask again. */
@@ -54,9 +54,8 @@ final class JoinQueue {
             return 0;
         }
         if (!retryMillisByAsn.containsKey(asn)) {
-            lastRetryMillis =
-                    Math.max(nowMillis + MIN_WAIT_MILLIS, lastRetryMillis + (double) ROUND_MILLIS / slotCount);
-            retryMillisByAsn.put(asn, (long) lastRetryMillis);
+            lastRetryMillis = Math.max(nowMillis + MIN_WAIT_MILLIS, lastRetryMillis + ROUND_MILLIS / slotCount);
+            retryMillisByAsn.put(asn, lastRetryMillis);
         }
         return retryMillisByAsn.get(asn) - nowMillis;
     }
