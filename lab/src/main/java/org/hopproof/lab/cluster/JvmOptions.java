@@ -99,7 +99,8 @@ public final class JvmOptions {
      * each host would otherwise start a thread for each.
      */
     public static List<String> listLightHostOptions(int coreCount) {
-        return List.of(
+        List<String> options = new ArrayList<>(readOptions("compiler.jvm.options"));
+        options.addAll(List.of(
                 "-XX:ActiveProcessorCount=1",
                 "-XX:+UseG1GC",
                 "-XX:ParallelGCThreads=" + coreCount,
@@ -110,7 +111,8 @@ public final class JvmOptions {
                 "-Dio.netty.allocator.numDirectArenas=" + 2 * coreCount,
                 "-Djava.util.concurrent.ForkJoinPool.common.parallelism=" + coreCount,
                 "-Dorg.slf4j.simpleLogger.defaultLogLevel=warn",
-                "-Dorg.slf4j.simpleLogger.showDateTime=true");
+                "-Dorg.slf4j.simpleLogger.showDateTime=true"));
+        return options;
     }
 
     /** Returns the command of a host that is pinned to the machine's last {@link LabOptions#dedicatedCoreCount} cores. */
