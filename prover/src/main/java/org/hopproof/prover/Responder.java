@@ -28,6 +28,9 @@ final class Responder {
     /** How long a question about an unknown epoch waits for the log and the tree, before the querier is sent to another host. */
     private static final long SYNC_TIMEOUT_MILLIS = 40;
 
+    /** The same with {@link Question#awaitsSync}. A watched route also gets an answer that misses its deadline. */
+    private static final long LAST_SYNC_TIMEOUT_MILLIS = 500;
+
     private static final class ThreadState {
         final QuestionCounters.Shard counters;
         final Admission admission = new Admission();
@@ -149,14 +152,12 @@ final class Responder {
             ThreadState state, Prover prover, Question question, AnswerWriter writer, boolean canWaitForLog) {
         CommittedPolicy committed = prover.findAnswering(question);
         if (committed == null || !committed.canAnswer(question.subject, question.subjectEpoch)) {
-            CompletableFuture<?> synced = committed == null
-                            && canWaitForLog
-                            && prover.mayLackEpoch(question.proverEpoch)
-                            && !state.queue.isFull(question.querier)
-                    ? syncLog(prover, question.proverEpoch)
+            boolean isBehind = committed == null && prover.mayLackEpoch(question.proverEpoch);
+            CompletableFuture<?> synced = isBehind && canWaitForLog && !state.queue.isFull(question.querier)
+                    ? syncLog(prover, question)
                     : null;
-            if (synced == null || prover.hasOtherWriter(question.proverEpoch)) {
-                writer.writeRefusal(question.id, Refusal.UNAVAILABLE);
+            if (synced == null || (!question.awaitsSync && prover.hasOtherWriter(question.proverEpoch))) {
+                writer.writeRefusal(question.id, isBehind ? Refusal.BEHIND : Refusal.UNAVAILABLE);
             } else {
                 Question copy = question.copy();
                 state.queue.submitTask(
@@ -181,14 +182,12 @@ final class Responder {
     }
 
     /**
-     * All questions share one sync at a time. Returns null for one interval after a sync that did not bring the cited
+     * All questions share one sync at a time. None starts for one interval after one that did not bring the cited
      * epoch, so that invented epochs at most double the host's syncs.
      */
-    private synchronized @Nullable CompletableFuture<?> syncLog(Prover prover, int epoch) {
-        if (sync.isDone()) {
-            if (System.nanoTime() - nextSyncNanos < 0) {
-                return null;
-            }
+    private synchronized CompletableFuture<?> syncLog(Prover prover, Question question) {
+        int epoch = question.proverEpoch;
+        if (sync.isDone() && System.nanoTime() - nextSyncNanos >= 0) {
             sync = prover.syncNow().whenComplete((view, failure) -> {
                 if (prover.mayLackEpoch(epoch)) {
                     int hostCount = mirror.getView().directory().getHostCount();
@@ -197,7 +196,9 @@ final class Responder {
                 }
             });
         }
-        return sync.copy().completeOnTimeout(null, SYNC_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS);
+        long timeoutMillis = question.awaitsSync ? LAST_SYNC_TIMEOUT_MILLIS : SYNC_TIMEOUT_MILLIS;
+        return sync.thenCompose(synced -> prover.trees.whenBuilt())
+                .completeOnTimeout(null, timeoutMillis, TimeUnit.MILLISECONDS);
     }
 
     private void retryQuestion(ThreadState state, Prover prover, Question question, AnswerWriter writer) {

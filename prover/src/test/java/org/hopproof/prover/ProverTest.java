@@ -137,11 +137,11 @@ class ProverTest extends ProverTestBase {
         assertThat(List.of(
                         host.sendQuestion(QUERIER, 9, 1, 2, 0),
                         host.sendQuestion(QUERIER, 1, 0, 2, 0),
-                        host.sendQuestion(QUERIER, 1, 2, 2, 0),
                         host.sendQuestion(QUERIER, 1, 1, 700, 0),
                         host.sendQuestion(QUERIER, 1, 1, -1, 0),
                         host.sendQuestion(QUERIER, 1, 1, 2, 1)))
                 .allMatch(reply -> reply.refusal() == Refusal.UNAVAILABLE);
+        assertThat(host.sendQuestion(QUERIER, 1, 2, 2, 0).refusal()).isEqualTo(Refusal.BEHIND);
     }
 
     @Test

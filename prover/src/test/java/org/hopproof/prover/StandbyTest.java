@@ -89,6 +89,33 @@ class StandbyTest extends ProverTestBase {
         assertThat(fixture.verifyReply(second.sendQuestion(1, 3))).isTrue();
     }
 
+    /** Each attempt has a new epoch, since a stall of the machine can outlast the host's timeout. */
+    @Test
+    void questionThatAwaitsTheSyncIsAnsweredOnceTheTreeIsBuilt() {
+        waitUntil(() -> {
+            CompletableFuture<Void> release = new CompletableFuture<>();
+            for (int thread = 0; thread < Runtime.getRuntime().availableProcessors(); thread++) {
+                second.group.buildTree(release::join);
+            }
+            Question question = new Question();
+            question.querier = QUERIER;
+            question.prover = 1;
+            question.subject = 2;
+            question.awaitsSync = true;
+            try {
+                question.proverEpoch = first.getProver(1)
+                        .submitChange(PolicyChanges.requestEpoch())
+                        .join()
+                        .epoch();
+            } finally {
+                release.completeOnTimeout(null, 100, TimeUnit.MILLISECONDS);
+            }
+            Reply reply = second.sendQuestion(question);
+            release.join();
+            return reply.refusal() == null && fixture.verifyReply(reply);
+        });
+    }
+
     @Test
     void verifierHasEachEpochOfAnotherHostBeforeItsTreeIsBuilt() {
         CompletableFuture<Void> release = new CompletableFuture<>();
@@ -131,7 +158,7 @@ class StandbyTest extends ProverTestBase {
         second.getProver(1).setPolicy(withProviders(1, 4)).join();
 
         assertThat(askForRoot(first, fixture.log.getDirectory().getRoot(0)).refusal())
-                .isEqualTo(Refusal.UNAVAILABLE);
+                .isEqualTo(Refusal.BEHIND);
         assertThat(askForRoot(first, commit.root()).refusal()).isNull();
 
         first.syncFailure = null;
@@ -157,7 +184,7 @@ class StandbyTest extends ProverTestBase {
         long startNanos = System.nanoTime();
         int startCount = second.syncCount.get();
         for (int index = 0; index < 500; index++) {
-            assertThat(second.sendQuestion(QUERIER, 1, 7, 2, 0).refusal()).isEqualTo(Refusal.UNAVAILABLE);
+            assertThat(second.sendQuestion(QUERIER, 1, 7, 2, 0).refusal()).isEqualTo(Refusal.BEHIND);
         }
         int syncCount = second.syncCount.get() - startCount;
         long intervalCount =

@@ -16,7 +16,10 @@ final class PendingQuestions {
     /** One bit for each of the prover's slots in the directory whose host was asked. */
     private static final int ASKED_SLOTS = 3;
 
-    private static final int STRIDE = 4;
+    /** Like {@link #ASKED_SLOTS}, for the hosts that have replied {@link Refusal#BEHIND}. */
+    private static final int BEHIND_SLOTS = 4;
+
+    private static final int STRIDE = 5;
     private static final int COMPLETE = -1;
     private static final int INITIAL_CAPACITY = 4;
 
@@ -39,6 +42,7 @@ final class PendingQuestions {
         fields[STRIDE * handle + TAG] = tag;
         fields[STRIDE * handle + PROVER_INDEX] = proverIndex;
         fields[STRIDE * handle + ASKED_SLOTS] = 0;
+        fields[STRIDE * handle + BEHIND_SLOTS] = 0;
         question.write(encodings, Question.LENGTH * handle);
         incompleteCount++;
         return handle;
@@ -60,6 +64,19 @@ final class PendingQuestions {
     /** Returns a mask of the prover's slots whose hosts were asked. */
     int getAskedSlots(int handle) {
         return fields[STRIDE * handle + ASKED_SLOTS];
+    }
+
+    int getBehindSlots(int handle) {
+        return fields[STRIDE * handle + BEHIND_SLOTS];
+    }
+
+    void markBehind(int handle, int proverSlot) {
+        fields[STRIDE * handle + BEHIND_SLOTS] |= 1 << proverSlot;
+    }
+
+    /** Sets {@link Question#awaitsSync} for all further attempts, and returns false if it was set already. */
+    boolean markAwaitsSync(int handle) {
+        return Question.markAwaitsSync(encodings, Question.LENGTH * handle);
     }
 
     int getAttemptCount(int handle) {

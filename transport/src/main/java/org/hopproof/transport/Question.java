@@ -26,6 +26,7 @@ public final class Question {
 
     private static final int REQUIRES_TOKEN = 1;
     private static final int HAS_ROOT_PREFIX = 2;
+    private static final int AWAITS_SYNC = 4;
 
     /** Chosen by the transport and repeated in the reply. */
     public int id;
@@ -50,6 +51,16 @@ public final class Question {
     /** Whether the prover refuses, before any charge, unless a link token or the answer token is valid. */
     public boolean requiresToken;
 
+    /** Whether a host that lacks the epoch waits for its sync. The transport sets it once no other host is left to ask. */
+    public boolean awaitsSync;
+
+    /** Sets {@link #awaitsSync} in the encoded question at {@code offset}, and returns false if it was set already. */
+    static boolean markAwaitsSync(byte[] bytes, int offset) {
+        boolean wasSet = (bytes[offset + FLAGS_OFFSET] & AWAITS_SYNC) != 0;
+        bytes[offset + FLAGS_OFFSET] |= AWAITS_SYNC;
+        return !wasSet;
+    }
+
     /** Returns the {@link #rootPrefix} of {@code root}, which is empty for a network without a commitment. */
     public static long getRootPrefix(byte[] root) {
         return root.length == 0 ? 0 : (long) LONG.get(root, 0);
@@ -70,7 +81,7 @@ public final class Question {
         INT.set(bytes, offset + 16, subjectEpoch);
         boolean hasRootPrefix = rootPrefix != 0 && linkTokens[LINK_TOKEN_COUNT - 2] == 0;
         bytes[offset + FLAGS_OFFSET] =
-                (byte) ((requiresToken ? REQUIRES_TOKEN : 0) | (hasRootPrefix ? HAS_ROOT_PREFIX : 0));
+                (byte) ((requiresToken ? REQUIRES_TOKEN : 0) | (hasRootPrefix ? HAS_ROOT_PREFIX : 0) | (awaitsSync ? AWAITS_SYNC : 0));
         LONG.set(bytes, offset + ANSWER_TOKEN_OFFSET, answerToken);
         for (int index = 0; index < LINK_TOKEN_COUNT; index++) {
             LONG.set(bytes, offset + LINK_TOKENS_OFFSET + index * Long.BYTES, linkTokens[index]);
@@ -88,6 +99,7 @@ public final class Question {
         proverEpoch = (int) INT.get(bytes, offset + 12);
         subjectEpoch = (int) INT.get(bytes, offset + 16);
         requiresToken = (bytes[offset + FLAGS_OFFSET] & REQUIRES_TOKEN) != 0;
+        awaitsSync = (bytes[offset + FLAGS_OFFSET] & AWAITS_SYNC) != 0;
         answerToken = (long) LONG.get(bytes, offset + ANSWER_TOKEN_OFFSET);
         for (int index = 0; index < LINK_TOKEN_COUNT; index++) {
             linkTokens[index] = (long) LONG.get(bytes, offset + LINK_TOKENS_OFFSET + index * Long.BYTES);

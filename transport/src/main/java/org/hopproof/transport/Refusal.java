@@ -7,5 +7,7 @@ public enum Refusal {
     BUDGET_EXCEEDED,
     OVERLOADED,
     /** The directory does not bind the querier to the connected host. */
-    UNAUTHORIZED
+    UNAUTHORIZED,
+    /** The host may only lack a sync for the named epoch. If no other host answers, ask it with {@link Question#awaitsSync}. */
+    BEHIND
 }

@@ -310,6 +310,9 @@ final class RelayedSender implements QuestionSender {
             destination.restartTimer();
         }
         int outcome = Messages.readShort(content, offset + Messages.OUTCOME);
+        if (outcome == Refusal.BEHIND.ordinal()) {
+            markBehind(destination, handle);
+        }
         if (outcome < Messages.MIN_OPENING_LENGTH || Messages.OPENING + outcome > replyLength) {
             failAttempt(destination, id, getReason(outcome));
             return;
@@ -325,12 +328,21 @@ final class RelayedSender implements QuestionSender {
         }
     }
 
+    private void markBehind(Destination destination, int handle) {
+        Directory directory = peers.getDirectory();
+        for (int slot = 0; slot < Directory.SLOT_COUNT; slot++) {
+            if (directory.getHostIndex(pending.getProverIndex(handle), slot) == destination.hostIndex) {
+                pending.markBehind(handle, slot);
+            }
+        }
+    }
+
     private static Reason getReason(int outcome) {
         if (outcome >= REFUSALS.length) {
             return Reason.BAD_PROOF;
         }
         return switch (REFUSALS[outcome]) {
-            case UNAVAILABLE, UNAUTHORIZED -> Reason.UNREACHABLE;
+            case UNAVAILABLE, UNAUTHORIZED, BEHIND -> Reason.UNREACHABLE;
             case BUDGET_EXCEEDED -> Reason.BUDGET_EXCEEDED;
             case OVERLOADED -> Reason.OVERLOADED;
         };
@@ -368,11 +380,18 @@ final class RelayedSender implements QuestionSender {
         }
     }
 
+    /** Asks a host that was not asked yet. If none is left, one that lacked the epoch is asked again, once, to wait for its sync. */
     private void retryAtOtherHost(int handle) {
-        Destination other = pending.isComplete(handle)
-                ? null
-                : chooseDestinationWithinLimit(
-                        peers.getDirectory(), pending.getProverIndex(handle), pending.getAskedSlots(handle));
+        if (pending.isComplete(handle)) {
+            return;
+        }
+        Directory directory = peers.getDirectory();
+        int proverIndex = pending.getProverIndex(handle);
+        Destination other = chooseDestinationWithinLimit(directory, proverIndex, pending.getAskedSlots(handle));
+        int behindSlots = pending.getBehindSlots(handle);
+        if (other == null && behindSlots != 0 && pending.markAwaitsSync(handle)) {
+            other = chooseDestinationWithinLimit(directory, proverIndex, ~behindSlots);
+        }
         if (other != null) {
             beginAttempt(other, handle);
         }

@@ -226,6 +226,32 @@ class EndpointTest {
                 && !other.receivedSubjects.contains(subject);
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"stopped", "silent", "behind"})
+    void hostThatLacksTheEpochIsAskedToWaitForItsSyncIfTheOtherIs(String state) {
+        TestHost standby = fixture.startHost(PROVER, 3, 1);
+        prover.handler = (question, writer) -> {
+            if (question.awaitsSync) {
+                ECHO.handleQuestion(question, writer);
+            } else {
+                writer.writeRefusal(question.id, Refusal.BEHIND);
+            }
+        };
+        switch (state) {
+            case "stopped" -> standby.close();
+            case "silent" -> standby.filter = (relay, frame) -> List.of();
+            default -> standby.handler = prover.handler;
+        }
+        assertAnswered(
+                querier.sendQuestions(QUERIER, PROVER, IntStream.range(0, 100).toArray()));
+    }
+
+    @Test
+    void questionFailsIfTheHostStillLacksTheEpochAfterItsSync() {
+        prover.handler = (question, writer) -> writer.writeRefusal(question.id, Refusal.BEHIND);
+        assertThat(querier.fetchOutcome(PROVER, 1).reason()).isEqualTo(Reason.UNREACHABLE);
+    }
+
     @Test
     void budgetRefusalIsFinal() {
         fixture.startHost(PROVER, 3, 1).handler =
