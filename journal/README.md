@@ -32,6 +32,7 @@ the [manual](../docs/README.md) describes the present.
 - [private-record](private-record.md): The host's side of the private record: decisions, the simulation with its planted faults, and the time to acknowledge a change.
 - [private-record-switch](private-record-switch.md): How the hosts came to use the record: one sync, forks, unbuilt trees, and the time of a change and of a lab's start.
 - [member-commands](member-commands.md): How `backup`, `restore`, `move`, `standby` and `rotate` work on the record.
+- [package-under-systemd](package-under-systemd.md): The first run of the Debian package under a real systemd, and why commands refuse root.
 - [policy-checks](policy-checks.md): Refusing a change that cuts the network off, the warnings of `status`, and undecided routes.
 
 ## The log

@@ -21,7 +21,12 @@
         <include>hopproof.jar</include>
         <include>lab/*.jar</include>
         <include>lib/*.jar</include>
+        <include>THIRD-PARTY.txt</include>
       </includes>
+      <excludes>
+        <exclude>lib/*-osx-*.jar</exclude>
+        <exclude>lib/*-windows-*.jar</exclude>
+      </excludes>
       <fileMode>0644</fileMode>
     </fileSet>
     <fileSet>

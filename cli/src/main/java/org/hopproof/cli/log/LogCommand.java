@@ -3,6 +3,7 @@ package org.hopproof.cli.log;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
+import org.hopproof.cli.DaemonUser;
 import org.hopproof.cli.member.ReportOptions;
 import org.hopproof.core.BadInputException;
 import org.hopproof.log.directory.Directory;
@@ -134,7 +135,9 @@ public final class LogCommand implements Callable<Integer> {
         if (!isConfirmed) {
             throw new BadInputException("a forced recovery needs --accept-data-loss");
         }
-        Directory directory = ForcedRecovery.forceRecovery(ReplicaConfig.load(file), SigningKey.load(keyFile));
+        ReplicaConfig config = ReplicaConfig.load(file);
+        DaemonUser.checkCurrentUser(config.identityFile());
+        Directory directory = ForcedRecovery.forceRecovery(config, SigningKey.load(keyFile));
         report.printReport(
                 new Recovered(directory.getHead().toString()),
                 "The log continues from " + directory.getHead()

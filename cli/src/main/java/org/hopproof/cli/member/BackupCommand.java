@@ -61,7 +61,7 @@ public final class BackupCommand implements Callable<Integer> {
             throw new BadInputException(
                     "--output " + outputFile + " already exists; name another file or give --replace");
         }
-        Backup backup = readBackup(config.loadFiles());
+        Backup backup = readBackup(config.loadFilesForReading());
         boolean isNewPassphrase = passphrase.createDefaultIfMissing(config.getFile());
         backup.encode().save(outputFile, passphrase.readPassphrase(config.getFile()));
         Path passphraseFile = passphrase.getFile(config.getFile());

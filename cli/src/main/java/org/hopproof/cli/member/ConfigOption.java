@@ -2,6 +2,7 @@ package org.hopproof.cli.member;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import org.hopproof.cli.DaemonUser;
 import picocli.CommandLine.Option;
 
 /** Selects a node on this machine. Access to its files is the authority; no credential is needed. */
@@ -13,7 +14,14 @@ final class ConfigOption {
         return configFile;
     }
 
+    /** Loads the files for a command that may replace them. */
     NodeFiles loadFiles() throws IOException {
+        NodeFiles files = loadFilesForReading();
+        DaemonUser.checkCurrentUser(files.getHostFiles().getIdentityFile());
+        return files;
+    }
+
+    NodeFiles loadFilesForReading() throws IOException {
         return NodeFiles.load(configFile);
     }
 }

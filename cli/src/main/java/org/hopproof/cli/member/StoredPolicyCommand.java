@@ -48,7 +48,7 @@ public final class StoredPolicyCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException {
-        NodeFiles files = config.loadFiles();
+        NodeFiles files = config.loadFilesForReading();
         NetworkOrigin origin = files.selectNetwork(network.asnText);
         NetworkState state = files.decryptRecords(
                         files.loadIdentity(), List.of(origin), StateCache.readCiphertexts(files.getDataDirectory()))

@@ -26,6 +26,10 @@ class DebianPackageIT {
                     done
                     cat root/etc/passwd
                     ls root/lib/systemd/system
+                    for option in -XX:+UseCompressedOops -XX:-UseCompressedOops; do
+                      root/opt/hopproof/runtime/bin/java -Xmx128m "$option" -version 2>&1 | grep -c sharing || true
+                    done | paste -sd,
+                    cat root/opt/hopproof/THIRD-PARTY.txt
                     env -i PATH=/usr/bin:/bin HOPPROOF_JAVA_OPTIONS=-XshowSettings:properties root/opt/hopproof/bin/hopproof --version 2>&1
                     """.formatted(
                             directory,
@@ -34,11 +38,21 @@ class DebianPackageIT {
                             OperatorGuideIT.ARCHIVE));
             assertThat(installation)
                     .contains("\nhopproof:", "\nhopproof-log:", "\nhopproof-relay:", "hopproof-node.service")
-                    .contains("/root/opt/hopproof/runtime\n");
+                    .contains("/root/opt/hopproof/runtime\n", "io.netty:netty-buffer")
+                    .as("the start cache needs class data sharing, with small and with large heaps")
+                    .contains("\n1,1\n");
 
             String name = OperatorGuideIT.ARCHIVE.getFileName().toString().replace(".tar.gz", "");
             String script = OperatorGuideIT.readScript().replaceFirst("(?m)^tar .*", "ln -s root/opt/hopproof " + name);
             OperatorGuideIT.followGuide(machine, directory, script, "");
+
+            machine.runScript("""
+                    cd '%s'
+                    touch root/var/lib/hopproof/host.pem
+                    dpkg --root="$PWD/root" --log=/dev/null --force-script-chrootless --purge hopproof 2>&1
+                    """.formatted(directory));
+            assertThat(directory.resolve("root/opt/hopproof/hopproof.jar")).doesNotExist();
+            assertThat(directory.resolve("root/var/lib/hopproof/host.pem")).exists();
         }
     }
 }
