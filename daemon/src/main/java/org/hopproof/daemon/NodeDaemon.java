@@ -45,6 +45,9 @@ public final class NodeDaemon implements Closeable {
     /** Decrypting and splitting an update costs about half as much as a verdict from cached answers. */
     private static final int VERIFIER_LOOPS_PER_STREAM_LOOP = 2;
 
+    /** A host with fewer event loops reads its streams on its verifiers' loops. */
+    public static final int MIN_THREAD_COUNT_FOR_STREAM_LOOPS = 2 * VERIFIER_LOOPS_PER_STREAM_LOOP;
+
     /** A host of more networks needs its cores to build their trees, and warms up fully afterwards. */
     private static final int MAX_EARLY_WARM_UP_NETWORK_COUNT = 16;
 
@@ -109,7 +112,7 @@ public final class NodeDaemon implements Closeable {
                 new NodeServices(leaks, startAspaSource(config), routerServer::getStatuses, enforcement, filters);
         // A small host saves two thread hand-offs for each update by reading the streams on its verifiers' loops.
         Transport streamTransport = host.getTransport();
-        if (threadCount >= 2 * VERIFIER_LOOPS_PER_STREAM_LOOP) {
+        if (threadCount >= MIN_THREAD_COUNT_FOR_STREAM_LOOPS) {
             streamTransport = Transport.createPaced(
                     "stream", threadCount / VERIFIER_LOOPS_PER_STREAM_LOOP, environment.interceptor());
             resources.push(streamTransport);

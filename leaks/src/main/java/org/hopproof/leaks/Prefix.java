@@ -2,6 +2,7 @@ package org.hopproof.leaks;
 
 import org.hopproof.core.path.Update;
 import org.hopproof.formats.text.PrefixText;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An IP prefix with the fields of {@link Update}, ordered so that a prefix is directly followed by its more specific
@@ -31,6 +32,17 @@ public record Prefix(byte ipVersion, long high, long low, short length) implemen
                 ? Long.numberOfLeadingZeros(high ^ other.high)
                 : Long.SIZE + Long.numberOfLeadingZeros(low ^ other.low);
         return ipVersion == other.ipVersion && length <= Math.min(commonLength, other.length);
+    }
+
+    /** The generated method is compiled without the branches that it has not taken, and discards its callers at the first of them. */
+    @Override
+    public boolean equals(@Nullable Object other) {
+        return other instanceof Prefix prefix && compareTo(prefix) == 0;
+    }
+
+    @Override
+    public int hashCode() {
+        return 31 * (31 * (31 * ipVersion + Long.hashCode(high)) + Long.hashCode(low)) + length;
     }
 
     @Override

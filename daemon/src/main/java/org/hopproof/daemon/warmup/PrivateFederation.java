@@ -24,6 +24,8 @@ import org.hopproof.prover.store.Provisioning.ProvisionedNetwork;
  * and a temporary data directory. It shares nothing with any other daemon. Thread-safe.
  */
 public final class PrivateFederation implements Closeable {
+    static final int MIN_THREAD_COUNT = 2;
+
     private static final Address ANY_PORT = new Address("127.0.0.1", 0);
     private static final int FIRST_NON_MEMBER_ASN = 2_000_000_000;
 
@@ -34,6 +36,11 @@ public final class PrivateFederation implements Closeable {
 
     /** Starts a member for each policy; see {@link NodeDaemon#whenReady}. Non-members only make the trees deeper. */
     public PrivateFederation(List<Policy> policies, int nonMemberCount, Environment environment) throws IOException {
+        this(policies, nonMemberCount, MIN_THREAD_COUNT, environment);
+    }
+
+    PrivateFederation(List<Policy> policies, int nonMemberCount, int threadCount, Environment environment)
+            throws IOException {
         directory = Files.createTempDirectory("hopproof-private-");
         try {
             networks = Provisioning.provisionHost(directory, policies, true);
@@ -44,7 +51,7 @@ public final class PrivateFederation implements Closeable {
             config.peerListen = ANY_PORT;
             config.streamListen = ANY_PORT;
             config.http = HttpSettings.of(ANY_PORT);
-            config.threads = 2;
+            config.threads = threadCount;
             config.warmUpSeconds = 0;
             daemon = NodeDaemon.start(config, Identity.generate(), log, environment);
         } catch (IOException | RuntimeException e) {

@@ -19,6 +19,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import org.hopproof.core.policy.Policy;
 import org.hopproof.daemon.NodeConfig;
+import org.hopproof.daemon.NodeDaemon;
 import org.hopproof.http.api.ApiClient;
 import org.hopproof.net.Environment;
 import org.hopproof.node.Host;
@@ -55,14 +56,12 @@ public final class WarmUp implements AutoCloseable {
     private static final long IDLE_CHECK_NANOS = ROUND_NANOS / 4;
 
     private static final long DECIDED_COUNT_PER_PASS = 30_000;
-    private static final long MIN_DECIDED_COUNT = 2 * DECIDED_COUNT_PER_PASS;
+    private static final long DECIDED_COUNT_BEFORE_OVERLOAD = DECIDED_COUNT_PER_PASS / 2;
 
-    private static final int SMALL_MACHINE_SPIKE_SIZE = 20_000;
+    private static final int OVERLOAD_UPDATE_COUNT = IS_SMALL_MACHINE ? 20_000 : 60_000;
 
-    private static final int ROUNDS_PER_SMALL_SPIKE = 4;
-
-    /** On a large machine, each round's spike exceeds the last by this much. */
-    private static final int SPIKE_GROWTH = 4_000;
+    /** Every second round is an overload. The second overload runs the code that the first had compiled. */
+    private static final int MIN_OVERLOAD_COUNT = 2;
 
     /** Real traffic above this count in a step needs the cores, and trains the compiler by itself. */
     private static final int MAX_REAL_REQUESTS_PER_STEP = 250;
@@ -143,8 +142,12 @@ public final class WarmUp implements AutoCloseable {
 
     /** Returns the number of Valid and Invalid verdicts on the stream. */
     private long loadFederation() throws IOException, ExecutionException, InterruptedException {
+        // The private host must hand updates between threads if the real one does.
+        int threadCount = config.resolveThreadCount() >= NodeDaemon.MIN_THREAD_COUNT_FOR_STREAM_LOOPS
+                ? NodeDaemon.MIN_THREAD_COUNT_FOR_STREAM_LOOPS
+                : PrivateFederation.MIN_THREAD_COUNT;
         try (PrivateFederation federation =
-                new PrivateFederation(WarmUpTopology.POLICIES, NON_MEMBER_COUNT, environment)) {
+                new PrivateFederation(WarmUpTopology.POLICIES, NON_MEMBER_COUNT, threadCount, environment)) {
             WarmUpTokens tokens = new WarmUpTokens(federation);
             RouterWarmUp.Tables tables = RouterWarmUp.encodeTables(config, tokens);
             sendHttpRequests(new ApiClient(federation.getProfiles().get(0)));
@@ -177,10 +180,10 @@ public final class WarmUp implements AutoCloseable {
         long initialCount = load.getDecidedCount();
         changeFederation(host, load, pass);
         load.setPattern(WarmUpLoad.Pattern.LARGE_BURSTS);
-        if (!waitUntil(() -> load.getDecidedCount() >= initialCount + DECIDED_COUNT_PER_PASS / 2)) {
+        if (!waitUntil(() -> load.getDecidedCount() >= initialCount + DECIDED_COUNT_BEFORE_OVERLOAD)) {
             return false;
         }
-        load.sendSpike(SMALL_MACHINE_SPIKE_SIZE);
+        load.overloadHost(OVERLOAD_UPDATE_COUNT);
         if (!waitUntil(() -> load.getDecidedCount() >= initialCount + DECIDED_COUNT_PER_PASS)) {
             return false;
         }
@@ -195,12 +198,17 @@ public final class WarmUp implements AutoCloseable {
             throws IOException, InterruptedException {
         long compilationMillis;
         int round = 0;
+        int overloadCount = 0;
+        boolean isOverloaded = false;
         do {
+            // Interpreted code would spend the rest of the time on the backlog.
+            isOverloaded = !isOverloaded && load.getDecidedCount() >= DECIDED_COUNT_BEFORE_OVERLOAD;
+            overloadCount += isOverloaded ? 1 : 0;
             long previousMillis = readCompilationMillis();
             try (RouterWarmUp routers = new RouterWarmUp(host)) {
                 routers.sendTables(tables);
                 changeFederation(host, load, round++);
-                if (!runRound(host, load, round)) {
+                if (!runRound(host, load, isOverloaded)) {
                     return;
                 }
             }
@@ -210,11 +218,11 @@ public final class WarmUp implements AutoCloseable {
                     round,
                     load.getDecidedCount(),
                     compilationMillis);
-        } while (compilationMillis > IDLE_COMPILATION_MILLIS || load.getDecidedCount() < MIN_DECIDED_COUNT);
+        } while (compilationMillis > IDLE_COMPILATION_MILLIS || overloadCount < MIN_OVERLOAD_COUNT);
     }
 
     /** Returns false if the load must end. */
-    private boolean runRound(Host host, WarmUpLoad load, int round) throws InterruptedException {
+    private boolean runRound(Host host, WarmUpLoad load, boolean isOverloaded) throws InterruptedException {
         for (int step = 1; step <= STEPS_PER_ROUND; step++) {
             if (!waitForStep()) {
                 return false;
@@ -224,8 +232,8 @@ public final class WarmUp implements AutoCloseable {
                     step >= STEPS_PER_ROUND / 2 && step < STEPS_PER_ROUND
                             ? WarmUpLoad.Pattern.SINGLE_UPDATES
                             : WarmUpLoad.Pattern.MIXED_BURSTS);
-            if (step == STEPS_PER_ROUND / 4 && (!IS_SMALL_MACHINE || round % ROUNDS_PER_SMALL_SPIKE == 2)) {
-                load.sendSpike(IS_SMALL_MACHINE ? SMALL_MACHINE_SPIKE_SIZE : round * SPIKE_GROWTH);
+            if (step == 1 && isOverloaded) {
+                load.overloadHost(OVERLOAD_UPDATE_COUNT);
             }
         }
         return true;

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
 import org.hopproof.core.path.Update;
 import org.hopproof.core.verdict.Result;
 import org.hopproof.gateway.client.ClientProfile;
@@ -46,6 +47,14 @@ final class WarmUpLoad implements AutoCloseable {
     /** In large bursts, the verifiers lose cached answers so often that most updates need a question. */
     private static final int VERDICTS_PER_EVICTION = 500;
 
+    private static final int LARGE_RESULT_COUNT = 100;
+    private static final int LARGE_RESULT_DELAY_MILLIS = 100;
+
+    /** Together the stalls outlast an update's deadline. */
+    private static final int STALL_COUNT = 6;
+
+    private static final long STALL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+
     private final Transport transport = new Transport("warm-up-load", 1, Transport.Interceptor.NONE);
     private final EventLoop eventLoop = transport.getNextEventLoop();
     private final SplittableRandom random = new SplittableRandom(1);
@@ -55,8 +64,10 @@ final class WarmUpLoad implements AutoCloseable {
     private final WarmUpTokens tokens;
     private final List<ClientProfile> profiles;
     private final List<Node> nodes;
+    private final List<EventLoop> hostLoops;
     private List<StreamSession> sessions = List.of();
     private int pendingCount;
+    private long nextRouteId = ROUTE_IDS_PER_VERIFIER;
     private long nextEvictionCount;
     private volatile Pattern pattern = Pattern.MIXED_BURSTS;
 
@@ -64,6 +75,7 @@ final class WarmUpLoad implements AutoCloseable {
         this.tokens = tokens;
         profiles = federation.getProfiles();
         nodes = federation.getDaemon().getHost().getNodes();
+        hostLoops = federation.getDaemon().getHost().getTransport().getEventLoops();
         reconnect();
         eventLoop.execute(this::sendBurst);
     }
@@ -80,6 +92,18 @@ final class WarmUpLoad implements AutoCloseable {
         sessions = profiles.stream()
                 .map(profile -> client.openSession(profile.asn(), profile.credential(), this::countResult))
                 .toList();
+        eventLoop.schedule(this::requestLargeResults, LARGE_RESULT_DELAY_MILLIS, TimeUnit.MILLISECONDS);
+    }
+
+    /** TLS suspends a write above the channel's high-water mark with another class of buffer, which would discard the code for writes. */
+    private void requestLargeResults() {
+        update.clear();
+        int verifier = WarmUpTopology.drawRoute(random, update);
+        tokens.attachTokens(random, verifier, update);
+        for (int count = 0; count < LARGE_RESULT_COUNT; count++) {
+            pendingCount++;
+            sessions.get(verifier - 1).verify(0, update, true);
+        }
     }
 
     private void countResult(long unusedTag, Result result) {
@@ -95,7 +119,7 @@ final class WarmUpLoad implements AutoCloseable {
         // The window opens with the verdicts, since interpreted code would let a full one time out.
         int windowSize = (int) Math.min(WINDOW_SIZE, MIN_WINDOW_SIZE + decidedCount.get() / 8);
         if (current != Pattern.PAUSE) {
-            sendUpdates(Math.min(1 + random.nextInt(isSmall ? 16 : current.maxBurstSize), windowSize - pendingCount));
+            sendUpdates(Math.min(1 + random.nextInt(isSmall ? 16 : current.maxBurstSize), windowSize - pendingCount), false);
         }
         if (current == Pattern.LARGE_BURSTS && decidedCount.get() >= nextEvictionCount) {
             nextEvictionCount = decidedCount.get() + VERDICTS_PER_EVICTION;
@@ -110,12 +134,37 @@ final class WarmUpLoad implements AutoCloseable {
         pattern = newPattern;
     }
 
-    /** Sends {@code updateCount} updates at once. Compiled code thus meets empty pools, growing tables and overload here. */
-    void sendSpike(int updateCount) {
-        eventLoop.execute(() -> sendUpdates(updateCount));
+    /**
+     * Sends {@code updateCount} new routes to a host whose event loops stall, so that it is overloaded at any speed of the machine.
+     * Compiled code thus meets empty pools, growing tables, full queues, refusals, timeouts and retries here.
+     */
+    void overloadHost(int updateCount) {
+        for (int part = 0; part < STALL_COUNT; part++) {
+            eventLoop.schedule(
+                    () -> {
+                        nodes.forEach(Node::evictAnswers);
+                        sendUpdates(updateCount / STALL_COUNT, true);
+                    },
+                    part * STALL_NANOS / 2,
+                    TimeUnit.NANOSECONDS);
+        }
+        eventLoop.execute(() -> hostLoops.forEach(loop -> scheduleStalls(loop, STALL_COUNT)));
     }
 
-    private void sendUpdates(int updateCount) {
+    /** The loop polls its sockets once between two stalls. */
+    private static void scheduleStalls(EventLoop loop, int stallCount) {
+        if (stallCount > 0 && !loop.isShuttingDown()) {
+            loop.schedule(
+                    () -> {
+                        LockSupport.parkNanos(STALL_NANOS);
+                        scheduleStalls(loop, stallCount - 1);
+                    },
+                    0,
+                    TimeUnit.NANOSECONDS);
+        }
+    }
+
+    private void sendUpdates(int updateCount, boolean areNewRoutes) {
         for (int count = 0; count < updateCount && !sessions.isEmpty(); count++) {
             update.clear();
             int verifier = WarmUpTopology.drawRoute(random, update);
@@ -125,6 +174,11 @@ final class WarmUpLoad implements AutoCloseable {
                 tokens.attachTokens(random, verifier, update);
             }
             StreamSession session = sessions.get(verifier - 1);
+            if (areNewRoutes) {
+                pendingCount++;
+                session.announce(0, nextRouteId++, update);
+                continue;
+            }
             int operation = random.nextInt(16);
             if (operation == 0) {
                 session.withdraw(random.nextInt(ROUTE_IDS_PER_VERIFIER));

@@ -70,10 +70,12 @@ public final class JvmOptions {
         }
         if (kind == ProcessKind.HOST) {
             command.add("-XX:CICompilerCount=" + Math.max(MIN_COMPILER_COUNT, Math.min(coreCount, MAX_COMPILER_COUNT)));
-            command.addAll(
-                    readOptions(coreCount >= MIN_LARGE_JIT_COUNT ? "large-jit.jvm.options" : "small-jit.jvm.options"));
-            if (coreCount < MIN_LARGE_JIT_COUNT && Runtime.version().feature() == 17) {
-                command.addAll(readOptions("small-jit-java17.jvm.options"));
+            command.addAll(readOptions("node.jvm.options"));
+            if (Runtime.version().feature() == 17) {
+                command.addAll(readOptions("node-java17.jvm.options"));
+            }
+            if (coreCount >= MIN_LARGE_JIT_COUNT) {
+                command.addAll(readOptions("large-jit.jvm.options"));
             }
             command.addAll(
                     readOptions(coreCount >= MIN_MULTICORE_COUNT ? "multicore.jvm.options" : "small.jvm.options"));
