@@ -43,7 +43,7 @@ public final class RelayConfig {
     public int threads;
 
     /** The time spent compiling the forwarding code before the relay listens. */
-    public int warmUpSeconds = 4;
+    public int warmUpSeconds = 3;
 
     private Path baseDirectory = Path.of("");
 

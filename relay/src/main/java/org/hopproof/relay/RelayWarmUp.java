@@ -36,12 +36,11 @@ final class RelayWarmUp {
 
     private RelayWarmUp() {}
 
-    /** Returns the number of messages that were forwarded. */
+    /** Forwards messages for {@code duration}, and returns their number. */
     static long run(Duration duration, Environment environment) throws IOException {
         if (duration.isZero()) {
             return 0;
         }
-        long endNanos = System.nanoTime() + duration.toNanos();
         try (Transport transport = Transport.createPaced("warm-up", 2, environment.interceptor());
                 RelayNetwork network = new RelayNetwork()) {
             QueueBudget budget = QueueBudget.createDefault();
@@ -64,6 +63,8 @@ final class RelayWarmUp {
                         network.relays.get(relayIndex).getAddress(),
                         channel -> new EchoHost(channel, budget, bundle).attach(tls));
             }
+            // On a slow machine the keys and listeners alone can take the whole duration.
+            long endNanos = System.nanoTime() + duration.toNanos();
             while (endNanos - System.nanoTime() > 0 && !Thread.currentThread().isInterrupted()) {
                 LockSupport.parkNanos(endNanos - System.nanoTime());
             }

@@ -1,6 +1,10 @@
 package org.hopproof.daemon.warmup;
 
+import io.netty.buffer.Unpooled;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelPipeline;
 import io.netty.channel.EventLoop;
+import io.netty.handler.ssl.SslHandler;
 import java.time.Duration;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -14,6 +18,7 @@ import org.hopproof.gateway.client.StreamClient;
 import org.hopproof.gateway.client.StreamSession;
 import org.hopproof.net.Transport;
 import org.hopproof.node.Node;
+import org.jspecify.annotations.Nullable;
 
 /** Sends the warm-up's routes over the stream protocol, in bursts of varying size, until it is closed. */
 final class WarmUpLoad implements AutoCloseable {
@@ -47,15 +52,17 @@ final class WarmUpLoad implements AutoCloseable {
     /** In large bursts, the verifiers lose cached answers so often that most updates need a question. */
     private static final int VERDICTS_PER_EVICTION = 500;
 
-    private static final int LARGE_RESULT_COUNT = 100;
-    private static final int LARGE_RESULT_DELAY_MILLIS = 100;
+    private static final int BURSTS_PER_EMPTY_BUFFER = 8;
 
     /** Together the stalls outlast an update's deadline. */
     private static final int STALL_COUNT = 6;
 
     private static final long STALL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
-    private final Transport transport = new Transport("warm-up-load", 1, Transport.Interceptor.NONE);
+    /** That of the latest connection. */
+    private @Nullable ChannelPipeline pipeline;
+
+    private final Transport transport = new Transport("warm-up-load", 1, (target, connected) -> pipeline = connected);
     private final EventLoop eventLoop = transport.getNextEventLoop();
     private final SplittableRandom random = new SplittableRandom(1);
     private final Update update = new Update();
@@ -92,17 +99,19 @@ final class WarmUpLoad implements AutoCloseable {
         sessions = profiles.stream()
                 .map(profile -> client.openSession(profile.asn(), profile.credential(), this::countResult))
                 .toList();
-        eventLoop.schedule(this::requestLargeResults, LARGE_RESULT_DELAY_MILLIS, TimeUnit.MILLISECONDS);
     }
 
-    /** TLS suspends a write above the channel's high-water mark with another class of buffer, which would discard the code for writes. */
-    private void requestLargeResults() {
-        update.clear();
-        int verifier = WarmUpTopology.drawRoute(random, update);
-        tokens.attachTokens(random, verifier, update);
-        for (int count = 0; count < LARGE_RESULT_COUNT; count++) {
-            pendingCount++;
-            sessions.get(verifier - 1).verify(0, update, true);
+    /**
+     * A congested TLS connection writes Netty's empty buffer, alone or before data. The first buffer of that class would discard
+     * the compiled code of every write.
+     */
+    private void writeEmptyBuffer() {
+        ChannelHandlerContext tls = pipeline == null ? null : pipeline.context(SslHandler.class);
+        if (tls != null && tls.channel().isActive()) {
+            tls.write(Unpooled.EMPTY_BUFFER);
+            if (random.nextBoolean()) {
+                tls.pipeline().flush();
+            }
         }
     }
 
@@ -118,6 +127,9 @@ final class WarmUpLoad implements AutoCloseable {
         boolean isSmall = current == Pattern.MIXED_BURSTS && random.nextInt(BURSTS_PER_LARGE_BURST) > 0;
         // The window opens with the verdicts, since interpreted code would let a full one time out.
         int windowSize = (int) Math.min(WINDOW_SIZE, MIN_WINDOW_SIZE + decidedCount.get() / 8);
+        if (random.nextInt(BURSTS_PER_EMPTY_BUFFER) == 0) {
+            writeEmptyBuffer();
+        }
         if (current != Pattern.PAUSE) {
             sendUpdates(Math.min(1 + random.nextInt(isSmall ? 16 : current.maxBurstSize), windowSize - pendingCount), false);
         }
