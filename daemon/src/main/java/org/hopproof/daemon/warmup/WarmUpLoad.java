@@ -131,7 +131,9 @@ final class WarmUpLoad implements AutoCloseable {
             writeEmptyBuffer();
         }
         if (current != Pattern.PAUSE) {
-            sendUpdates(Math.min(1 + random.nextInt(isSmall ? 16 : current.maxBurstSize), windowSize - pendingCount), false);
+            sendUpdates(
+                    Math.min(1 + random.nextInt(isSmall ? 16 : current.maxBurstSize), windowSize - pendingCount),
+                    false);
         }
         if (current == Pattern.LARGE_BURSTS && decidedCount.get() >= nextEvictionCount) {
             nextEvictionCount = decidedCount.get() + VERDICTS_PER_EVICTION;
