@@ -7,7 +7,7 @@ import java.util.stream.IntStream;
 
 /**
  * One router of a {@link BorderNetwork}: a configuration file with other addresses, to which the iBGP sessions and further
- * neighbors are added as docs/operator/routers.md describes them. Its import policy acts on the communities of {@link Announcement}.
+ * neighbors are added as docs/operator/rejections.md describes them. Its import policy acts on the communities of {@link Announcement}.
  */
 abstract class BorderRouter {
     final Namespace namespace;
