@@ -79,4 +79,7 @@ So a neighbor X announced the invented path `X A B`. If the verifier had the lin
 A neighbor is now accused exactly if its own two hops prove the leak. The sample and its time are chosen for each network and neighbor, over all incidents, since one notice for each incident would show the same bit.
 That costs a pass over the listed leaks every 10 s, which decodes only the paths that a neighbor leaks. What remains is that a verifier may skip the question to A if other hops were cached, which a colluding A could already see.
 
+The promise check then found the same channel on a session without a role, from a neighbor that the policy does not list. That neighbor may be a provider, so its own hops prove nothing. But once other hops
+had proven a leak, the verifier's `not_provider` made the last hop count as one too. Such a neighbor is no longer accused.
+
 On the tutorial's four nodes and two BIRDs, in one run, the victim's `status` showed the leak 4.4 s after its announcement, and a mistyped provider showed 4.0 s after its acknowledgement.

@@ -129,6 +129,20 @@ class LeakReportsTest {
         }
     }
 
+    /** AS6 may be a provider of AS2, so only the hop from AS3 to AS4 proves a leak. AS3's report shows that a round has passed. */
+    @Test
+    void anUnlistedNeighborWithoutARoleIsNotAccused() throws Exception {
+        runAs(2, "policy set --customers 3 --force");
+        try (StreamRouter router = new StreamRouter(lab.getRouterProfile(2))) {
+            router.announceRoutes(0, 1, Role.UNSPECIFIED, 6, 4, 3, 1);
+            waitUntil(() -> runAs(2, "incidents --json"), text -> text.contains("\"leaker\":3"));
+            router.announceRoutes(1, 2, Role.UNSPECIFIED, 3, 1, 4, 5);
+
+            waitForStatus(3, "AS2 reports that routes that you announce to it, such as 10.0.1.0/24, are leaks");
+            assertThat(runAs(6, "incidents --reports")).isEmpty();
+        }
+    }
+
     /** AS6 omits AS2 on purpose, and has its route announced to AS1 alone. A report would show that AS1 is a neighbor of AS2. */
     @Test
     void aCustomerThatOmitsItsProviderLearnsNothingOfThatProvidersPeer() throws Exception {

@@ -12,6 +12,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BinaryOperator;
 import java.util.stream.Stream;
+import org.hopproof.core.path.Role;
 import org.hopproof.formats.text.PrefixText;
 import org.hopproof.leaks.report.ReportExchange;
 import org.hopproof.leaks.report.proto.LeakNotice.Route;
@@ -75,7 +76,7 @@ final class Accuser {
         long startNanos = clock.getMonotonicNanos();
         Map<Integer, Integer> previousOrigins = getProgress(verifier, startNanos).lastOrigins;
         Map<Integer, Integer> lastOrigins = new HashMap<>();
-        collectExamples(incidents).forEach((neighbor, examples) -> {
+        collectExamples(verifier, incidents).forEach((neighbor, examples) -> {
             int previous = previousOrigins.getOrDefault(neighbor, Integer.MAX_VALUE);
             List<Example> sample = Stream.concat(
                             examples.tailMap(previous, false).values().stream(),
@@ -94,7 +95,7 @@ final class Accuser {
     }
 
     /** Returns, by neighbor and then by origin, the first route that the neighbor's own two hops prove to leak. */
-    private static Map<Integer, NavigableMap<Integer, Example>> collectExamples(List<Incident> incidents) {
+    private Map<Integer, NavigableMap<Integer, Example>> collectExamples(int verifier, List<Incident> incidents) {
         Map<Integer, NavigableMap<Integer, Example>> examples = new HashMap<>();
         Set<LeakedPath> seenPaths = new HashSet<>();
         for (Incident incident : incidents) {
@@ -102,7 +103,7 @@ final class Accuser {
             incident.routes.findRoute(RouteKey.FIRST, index -> {
                 LeakedPath path = records.getPath(index);
                 if (path.isLeakOfNeighbor() && !records.getRoute(index).isHeld() && seenPaths.add(path)) {
-                    addExample(records.getKey(index), path, examples);
+                    addExample(verifier, records.getKey(index), path, examples);
                 }
                 return false;
             });
@@ -111,11 +112,15 @@ final class Accuser {
     }
 
     /** It names the networks to forward to only if the neighbor's own record says that the route came from a provider or a peer. */
-    private static void addExample(
-            RouteKey key, LeakedPath path, Map<Integer, NavigableMap<Integer, Example>> examples) {
+    private void addExample(
+            int verifier, RouteKey key, LeakedPath path, Map<Integer, NavigableMap<Integer, Example>> examples) {
         DecodedPath decoded = path.decode();
         int[] asns = decoded.result().asns;
         int entryHop = decoded.result().hopCount - 2;
+        if (decoded.route().role == Role.UNSPECIFIED && !exchange.isCustomerOrPeer(verifier, asns[entryHop + 1])) {
+            // The neighbor may be a provider, so only other hops have proven the leak.
+            return;
+        }
         Example example = decoded.isFromProviderOrPeer(entryHop)
                 ? new Example(key, path, asns[0], asns[entryHop])
                 : new Example(key, path, 0, 0);

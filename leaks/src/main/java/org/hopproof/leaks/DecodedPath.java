@@ -36,7 +36,7 @@ record DecodedPath(Update route, Result result) {
                         || result.getReceiverAspaAnswer(leakHop - 1) == Answer.PROVIDER);
     }
 
-    /** Returns whether the last two hops alone prove that the verifier's neighbor leaks. */
+    /** Returns whether the last two hops alone prove that the verifier's neighbor leaks, unless it is an unlisted provider. */
     boolean isLeakOfNeighbor() {
         int lastHop = result.hopCount - 1;
         return route.role != Role.OBSERVER
