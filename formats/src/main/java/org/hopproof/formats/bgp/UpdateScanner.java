@@ -1,7 +1,10 @@
 package org.hopproof.formats.bgp;
 
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 import org.hopproof.core.crypto.SecretHash;
-import org.hopproof.core.crypto.Sha256;
+import org.hopproof.core.crypto.Secrets;
 import org.hopproof.core.path.Update;
 import org.jspecify.annotations.Nullable;
 
@@ -13,6 +16,11 @@ import org.jspecify.annotations.Nullable;
 public final class UpdateScanner {
     /** The family and the length of the next hop. */
     private static final int REACH_HEADER_LENGTH = 4;
+
+    private static final int PAIR_BYTES = 2 * Long.BYTES;
+    private static final int BLOCK_BYTES = 1024;
+    private static final byte[] BLOCK_KEY = Secrets.generateBytes(BLOCK_BYTES);
+    private static final VarHandle WORD = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.nativeOrder());
 
     private final PrefixList prefixes = new PrefixList();
     private final ByteReader attributes = new ByteReader();
@@ -96,20 +104,43 @@ public final class UpdateScanner {
 
     /** The length and {@code tag} precede the bytes, so that different sequences of ranges have different words. */
     private void hashRange(byte[] bytes, int start, int end, int tag) {
-        long word = (long) tag << Integer.SIZE | (end - start);
-        long high = SecretHash.addWord(digestHigh, word);
-        long low = SecretHash.addWord(digestLow, word);
-        int offset = start;
-        for (; offset + Long.BYTES <= end; offset += Long.BYTES) {
-            word = (long) Sha256.LONG.get(bytes, offset);
-            high = SecretHash.addWord(high, word);
-            low = SecretHash.addWord(low, word);
+        addWord((long) tag << Integer.SIZE | (end - start));
+        if (end - start < PAIR_BYTES) {
+            long word = 0;
+            for (int offset = start; offset < end; offset++) {
+                word = word << Byte.SIZE | Byte.toUnsignedLong(bytes[offset]);
+                if (offset == end - 1 || offset == start + Long.BYTES - 1) {
+                    addWord(word);
+                }
+            }
+            return;
         }
-        for (word = 0; offset < end; offset++) {
-            word = word << Byte.SIZE | Byte.toUnsignedLong(bytes[offset]);
+        for (int blockStart = start; blockStart < end; blockStart += BLOCK_BYTES) {
+            hashBlock(bytes, blockStart, Math.min(end, blockStart + BLOCK_BYTES));
         }
-        digestHigh = SecretHash.addWord(high, word);
-        digestLow = SecretHash.addWord(low, word);
+    }
+
+    /**
+     * Compresses a block to 128 bits with NH, the universal hash of UMAC (RFC 4418), whose multiplications do not wait for each
+     * other. An incomplete last pair of words starts earlier, so the range must have {@link #PAIR_BYTES} before {@code end}.
+     */
+    private void hashBlock(byte[] bytes, int start, int end) {
+        long lowSum = 0;
+        long highSum = 0;
+        for (int keyOffset = 0; keyOffset < end - start; keyOffset += PAIR_BYTES) {
+            int offset = Math.min(start + keyOffset, end - PAIR_BYTES);
+            long first = (long) WORD.get(bytes, offset) + (long) WORD.get(BLOCK_KEY, keyOffset);
+            long second = (long) WORD.get(bytes, offset + Long.BYTES) + (long) WORD.get(BLOCK_KEY, keyOffset + Long.BYTES);
+            lowSum += first * second;
+            highSum += Math.multiplyHigh(first, second);
+        }
+        addWord(lowSum);
+        addWord(highSum);
+    }
+
+    private void addWord(long word) {
+        digestHigh = SecretHash.addWord(digestHigh, word);
+        digestLow = SecretHash.addWord(digestLow, word);
     }
 
     private static int readShort(byte[] bytes, int offset) {

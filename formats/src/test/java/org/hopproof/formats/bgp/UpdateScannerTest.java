@@ -10,9 +10,11 @@ import static org.hopproof.formats.bgp.TestMessages.encodeUpdate;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import org.hopproof.core.path.Update;
 import org.hopproof.formats.text.PrefixText;
 import org.junit.jupiter.api.Test;
@@ -49,6 +51,21 @@ class UpdateScannerTest {
                 .isEqualTo(computeDigest(encodeUpdate("", ATTRIBUTES, "080a 080b")));
         assertThat(computeDigest(encodeIpv6Update(ATTRIBUTES, "2020010db8")))
                 .isEqualTo(computeDigest(encodeIpv6Update(ATTRIBUTES, "3020010db80001".repeat(100))));
+    }
+
+    @Test
+    void everyByteOfAnyLengthChangesTheDigest() {
+        Set<List<Object>> digests = new HashSet<>();
+        for (int length : new int[] {0, 1, 4, 5, 6, 12, 13, 14, 29, 30, 1019, 1020, 1021, 1035, 2100}) {
+            for (int position = -1; position < length; position++) {
+                String value = position < 0
+                        ? "00".repeat(length)
+                        : "00".repeat(position) + "80" + "00".repeat(length - position - 1);
+                assertThat(digests.add(computeDigest(encodeUpdate("", encodeAttribute(0xC0, 99, value), "080a"))))
+                        .as("byte %d of %d", position, length)
+                        .isTrue();
+            }
+        }
     }
 
     /** Whatever a receiver would take from an earlier message with the same digest is what the parser finds. */
