@@ -39,8 +39,8 @@ import org.slf4j.Logger;
 
 /** A host's BGP, BMP and RTR listeners, with the threads that run their sessions. Thread-safe. */
 public final class RouterServer implements AutoCloseable {
-    /** BMP listeners and networks' BGP speakers take the loops in turn. A loop's thread starts only when it gets one. */
-    private static final int THREAD_COUNT = 8;
+    /** BMP listeners and networks' BGP speakers take two loops each, in turn. A loop's thread starts with its first task. */
+    private static final int THREAD_COUNT = 16;
 
     private final Transport transport = new Transport("router", THREAD_COUNT, Transport.Interceptor.NONE);
     private final RouterMemory memory;

@@ -2,9 +2,10 @@ package org.hopproof.router.bgp;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
-import it.unimi.dsi.fastutil.bytes.ByteArrays;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.objects.ObjectArrays;
 import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -14,7 +15,10 @@ import org.hopproof.router.session.PagedIntArray;
 /**
  * The bytes of one router's distinct {@link ReceivedAttributes}, outside the heap, where the collector neither copies nor
  * marks them. An entry is a chain of cells of one size, so whatever lengths other networks choose, freed memory fits any
- * later entry. Its handle has the first cell above the length. Not thread-safe.
+ * later entry. Its handle has the first cell above the length.
+ *
+ * <p>One thread changes it. Between {@link #beginRead} and {@link #endRead}, another may call {@link #loadEntry} and {@link
+ * #prefetchEntry} for the entries that existed at the beginning.
  */
 final class AttributeTable {
     private static final int CELL_BYTES = 64;
@@ -27,7 +31,7 @@ final class AttributeTable {
     private final List<ByteBuf> buffers = new ArrayList<>();
 
     /** Views of {@link #buffers}, whose calls the compiler can inline. */
-    private ByteBuffer[] pages = {};
+    private volatile ByteBuffer[] pages = {};
 
     /** By cell, the next one XOR its successor. So it is 0 within a run of consecutive cells, which is copied at once. */
     private final PagedIntArray links;
@@ -37,7 +41,11 @@ final class AttributeTable {
 
     private final long[] cachedHandles = new long[CACHE_SIZE];
     private int nextCachePosition;
-    private byte[] scratch = ByteArrays.EMPTY_ARRAY;
+
+    /** For each unfinished read, oldest first, the entries that were removed while it was the newest. */
+    private final ArrayDeque<LongArrayList> removalsByRead = new ArrayDeque<>(0);
+
+    private boolean isClosed;
     private int cellLimit;
     private int firstFreeCell = NO_CELL;
 
@@ -61,7 +69,27 @@ final class AttributeTable {
         return handle;
     }
 
+    void beginRead() {
+        removalsByRead.add(new LongArrayList());
+    }
+
+    /** Ends the oldest read. */
+    void endRead() {
+        removalsByRead.remove().forEach(this::freeEntry);
+        if (isClosed) {
+            close();
+        }
+    }
+
     void removeEntry(long handle) {
+        if (removalsByRead.isEmpty()) {
+            freeEntry(handle);
+        } else {
+            removalsByRead.getLast().add(handle);
+        }
+    }
+
+    private void freeEntry(long handle) {
         int lastCell = getFirstCell(handle);
         for (int offset = CELL_BYTES; offset < getLength(handle); offset += CELL_BYTES) {
             lastCell = getNextCell(lastCell);
@@ -75,12 +103,9 @@ final class AttributeTable {
         return (int) handle;
     }
 
-    /** Returns an array that starts with the entry, and that the next call reuses. */
-    byte[] loadEntry(long handle) {
-        if (scratch.length < getLength(handle)) {
-            scratch = new byte[getLength(handle)];
-        }
-        return copyEntry(handle, scratch, false);
+    /** Returns an array that starts with the entry: {@code buffer} if that is long enough. */
+    byte[] loadEntry(long handle, byte[] buffer) {
+        return copyEntry(handle, buffer.length < getLength(handle) ? new byte[2 * getLength(handle)] : buffer, false);
     }
 
     ReceivedAttributes getAttributes(long handle) {
@@ -111,7 +136,7 @@ final class AttributeTable {
         for (int offset = 0; offset < length; cell = getNextCell(cell)) {
             int firstCell = cell;
             int end = offset + CELL_BYTES;
-            while (end < length && links.get(cell) == 0 && getOffset(cell + 1) != 0) {
+            while (end < length && links.getShared(cell) == 0 && getOffset(cell + 1) != 0) {
                 cell++;
                 end += CELL_BYTES;
             }
@@ -133,8 +158,9 @@ final class AttributeTable {
         }
         if (cellLimit == buffers.size() * CELLS_PER_PAGE) {
             ByteBuf buffer = allocator.directBuffer(CELLS_PER_PAGE * CELL_BYTES);
-            pages = ObjectArrays.grow(pages, buffers.size() + 1);
-            pages[buffers.size()] = buffer.nioBuffer(0, buffer.capacity());
+            ByteBuffer[] grownPages = ObjectArrays.grow(pages, buffers.size() + 1);
+            grownPages[buffers.size()] = buffer.nioBuffer(0, buffer.capacity());
+            pages = grownPages;
             buffers.add(buffer);
             memoryCounter.accept(buffer.capacity());
         }
@@ -154,15 +180,19 @@ final class AttributeTable {
     }
 
     private int getNextCell(int cell) {
-        return links.get(cell) ^ (cell + 1);
+        return links.getShared(cell) ^ (cell + 1);
     }
 
     private void setNextCell(int cell, int nextCell) {
         links.set(cell, nextCell ^ (cell + 1));
     }
 
-    /** Frees the memory. Any later read fails. */
+    /** Frees the memory once the unfinished reads have ended. Any later read fails. */
     void close() {
+        isClosed = true;
+        if (!removalsByRead.isEmpty()) {
+            return;
+        }
         pages = new ByteBuffer[0];
         buffers.forEach(ByteBuf::release);
         buffers.clear();

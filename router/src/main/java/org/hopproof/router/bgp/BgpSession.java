@@ -299,10 +299,13 @@ final class BgpSession extends RouterConnection {
         }
         if (receivesVerdicts()) {
             VerdictSender sender = new VerdictSender(
-                    getChannel(), routerOpen, new NextHops(Objects.requireNonNull(ownAddress), address));
+                    this, routerOpen, new NextHops(Objects.requireNonNull(ownAddress), address));
             if (routerOpen.isRestarting) {
                 sender.writeEndOfRib(Family.ALL_MASK);
                 sender.flush();
+            }
+            if (sender.isStrict) {
+                moveSocket();
             }
             router.setVerdictSession(this, sender);
         }

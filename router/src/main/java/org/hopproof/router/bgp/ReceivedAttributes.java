@@ -32,6 +32,14 @@ final class ReceivedAttributes {
         return entryLength - 1 - bytes[entryLength - 1];
     }
 
+    /** Returns the next hop of such an entry: {@code previous} if that is equal, and otherwise a new array. */
+    static byte[] readNextHop(byte[] bytes, int entryLength, byte[] previous) {
+        int start = getLength(bytes, entryLength);
+        return Arrays.equals(previous, 0, previous.length, bytes, start, entryLength - 1)
+                ? previous
+                : Arrays.copyOfRange(bytes, start, entryLength - 1);
+    }
+
     byte[] copyNextHop() {
         return Arrays.copyOfRange(entry, getLength(), entry.length - 1);
     }

@@ -25,7 +25,7 @@ final class ReturnedRoutes {
     /** The route's prefix has not been sent since the route changed. */
     private static final byte DIRTY = 2;
 
-    /** So many queued routes have their attributes loaded into the CPU cache together, so that the misses overlap. */
+    /** So many queued routes have their sets loaded into the CPU cache together, so that the misses overlap. */
     private static final int PREFETCH_GROUP_SIZE = 32;
 
     final PrefixEnforcer enforcer;
@@ -35,7 +35,6 @@ final class ReturnedRoutes {
     private final RouterConnection connection;
     private final IntArrayFIFOQueue sendQueue = new IntArrayFIFOQueue();
     private final int[] group = new int[PREFETCH_GROUP_SIZE];
-    private final long[] groupHandles = new long[PREFETCH_GROUP_SIZE];
     private @Nullable VerdictSender sender;
     private boolean isSending;
 
@@ -271,13 +270,10 @@ final class ReturnedRoutes {
 
     private void sendGroup(VerdictSender target) {
         int count = Math.min(PREFETCH_GROUP_SIZE, sendQueue.size());
-        for (int position = 0; position < count; position++) {
-            group[position] = sendQueue.dequeueInt();
-            groupHandles[position] = routes.getAttributeHandle(group[position]);
-        }
         int sum = 0;
         for (int position = 0; position < count; position++) {
-            sum += groupHandles[position] == 0 ? 0 : routes.attributeTable.prefetchEntry(groupHandles[position]);
+            group[position] = sendQueue.dequeueInt();
+            sum += (int) routes.getAttributeHandle(group[position]);
         }
         prefetchedSum = sum;
         for (int position = 0; position < count; position++) {

@@ -1,19 +1,23 @@
 package org.hopproof.router.bgp;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
-import java.util.Arrays;
 import org.hopproof.core.path.Update;
 import org.hopproof.formats.bgp.ByteWriter;
 import org.hopproof.formats.bgp.Family;
 import org.hopproof.formats.bgp.MessageHeader;
 import org.hopproof.formats.bgp.OpenMessage;
 import org.hopproof.formats.bgp.UpdateWriter;
+import org.hopproof.router.session.RouterConnection;
 import org.jspecify.annotations.Nullable;
 
 /** Writes returned routes to the session on which a router receives them. Runs on that session's event loop. */
 final class VerdictSender {
     private static final int BUFFER_BYTES = 1 << 16;
+
+    /** The limit on the batches that the socket's loop has not written yet. */
+    private static final int MAX_QUEUED_BYTES = 1 << 19;
 
     final NextHops nextHops;
 
@@ -23,7 +27,9 @@ final class VerdictSender {
     /** Whether the router may be FRR, which selects a rejection only if its next hop resolves, and sends it back. */
     final boolean mayBeFrr;
 
+    private final RouterConnection connection;
     private final Channel channel;
+    private final int maxMessageLength;
     private final int families;
 
     /**
@@ -40,28 +46,28 @@ final class VerdictSender {
     /** The messages since the last write to the channel. */
     private @Nullable ByteBuf output;
 
-    /** The handle and the code of the writer's current group, if that has stored attributes, and otherwise 0. */
-    private long groupHandle;
+    /** The routes with stored attributes since then. */
+    private @Nullable ReturnedBatch batch;
 
-    private int groupCode;
-    private int groupIpVersion;
+    private int queuedBytes;
 
-    VerdictSender(Channel channel, OpenMessage routerOpen, NextHops nextHops) {
-        this.channel = channel;
+    VerdictSender(RouterConnection connection, OpenMessage routerOpen, NextHops nextHops) {
+        this.connection = connection;
+        channel = connection.getChannel();
         this.nextHops = nextHops;
         isStrict = (routerOpen.addPathSendFamilies & routerOpen.families) == 0;
         mayBeFrr = routerOpen.hasHostname && !isStrict;
         families = routerOpen.families & routerOpen.addPathReceiveFamilies;
         endOfRibFamilies = routerOpen.sendsEndOfRib ? families : 0;
         enhancedRefreshFamilies = routerOpen.hasEnhancedRouteRefresh ? families : 0;
-        int maxMessageLength = routerOpen.hasExtendedMessages
+        maxMessageLength = routerOpen.hasExtendedMessages
                 ? MessageHeader.MAX_EXTENDED_MESSAGE_LENGTH
                 : MessageHeader.MAX_MESSAGE_LENGTH;
         writer = new UpdateWriter(maxMessageLength, true, this::writeMessage);
     }
 
     boolean isWritable() {
-        return channel.isWritable();
+        return queuedBytes < MAX_QUEUED_BYTES && connection.isWritable();
     }
 
     /** Returns whether the router negotiated ADD-PATH receive for {@code family}. */
@@ -75,57 +81,48 @@ final class VerdictSender {
      * @param code the value of the verdict community, with which the attributes end
      */
     boolean writeAnnouncement(Update route, int pathId, int code, ReceivedAttributes received) {
-        groupHandle = 0;
         int length = received.getLength();
         if (!writer.hasCapacityFor(length)) {
             return false;
         }
         attributes.clear().writeBytes(received.entry, 0, length).setByte(length - 1, code);
         Family family = Family.ofIpVersion(route.ipVersion);
-        if (!writer.isAnnouncing(family, readNextHop(received.entry, received.entry.length), attributes)) {
+        nextHop = ReceivedAttributes.readNextHop(received.entry, received.entry.length, nextHop);
+        if (!writer.isAnnouncing(family, nextHop, attributes)) {
             writer.startAnnouncements(family, nextHop).writeBytes(attributes);
         }
         writer.addPrefix(route, pathId);
         return true;
     }
 
-    /** The same for the entry of {@code table} with {@code handle}, which must exist until the next {@link #flush}. */
+    /**
+     * The same for the entry of {@code table} with {@code handle}. All calls between two of {@link #flush} must have the same
+     * table.
+     */
     boolean writeAnnouncement(Update route, int pathId, int code, AttributeTable table, long handle) {
-        if (handle != groupHandle || code != groupCode || route.ipVersion != groupIpVersion) {
-            byte[] entry = table.loadEntry(handle);
-            int length = ReceivedAttributes.getLength(entry, AttributeTable.getLength(handle));
-            if (!writer.hasCapacityFor(length)) {
-                return false;
-            }
-            writer.startAnnouncements(
-                            Family.ofIpVersion(route.ipVersion), readNextHop(entry, AttributeTable.getLength(handle)))
-                    .writeBytes(entry, 0, length)
-                    .setByte(length - 1, code);
-            groupHandle = handle;
-            groupCode = code;
-            groupIpVersion = route.ipVersion;
+        if (!writer.hasCapacityFor(AttributeTable.getLength(handle))) {
+            // Without its next hop, the entry may still fit.
+            return writeAnnouncement(route, pathId, code, table.getAttributes(handle));
         }
-        writer.addPrefix(route, pathId);
+        writer.finishMessage();
+        if (batch == null) {
+            batch = new ReturnedBatch(table);
+            table.beginRead();
+        }
+        batch.addRoute(route, pathId, code, handle, output == null ? 0 : output.writerIndex());
+        if (batch.isFull()) {
+            writeOutput();
+        }
         return true;
     }
 
-    private byte[] readNextHop(byte[] entry, int entryLength) {
-        int start = ReceivedAttributes.getLength(entry, entryLength);
-        if (!Arrays.equals(nextHop, 0, nextHop.length, entry, start, entryLength - 1)) {
-            nextHop = Arrays.copyOfRange(entry, start, entryLength - 1);
-        }
-        return nextHop;
-    }
-
     void writeWithdrawal(Update route, int pathId) {
-        groupHandle = 0;
         writer.startWithdrawals(Family.ofIpVersion(route.ipVersion));
         writer.addPrefix(route, pathId);
     }
 
     /** Writes End-of-RIB for those of the set {@code markedFamilies} that are in {@link #endOfRibFamilies}. */
     void writeEndOfRib(int markedFamilies) {
-        groupHandle = 0;
         for (Family family : Family.values()) {
             if (family.isIn(markedFamilies & endOfRibFamilies)) {
                 writer.writeEndOfRib(family);
@@ -146,8 +143,7 @@ final class VerdictSender {
 
     private void writeMessage(ByteWriter message) {
         if (output != null && output.writableBytes() < message.getLength()) {
-            channel.write(output);
-            output = null;
+            writeOutput();
         }
         if (output == null) {
             output = channel.alloc().ioBuffer(BUFFER_BYTES);
@@ -157,13 +153,26 @@ final class VerdictSender {
 
     /** Must follow every sequence of writes. A closed channel releases the buffers. */
     void flush() {
-        groupHandle = 0;
         writer.finishMessage();
-        ByteBuf lastOutput = output;
-        if (lastOutput != null) {
-            output = null;
+        writeOutput();
+    }
+
+    private void writeOutput() {
+        ByteBuf messages = output == null ? Unpooled.EMPTY_BUFFER : output;
+        ReturnedBatch routes = batch;
+        output = null;
+        batch = null;
+        if (routes != null) {
+            int byteCount = routes.getByteCount() + messages.capacity();
+            queuedBytes += byteCount;
+            connection.executeOnSocketLoop(() -> routes.writeRoutes(messages, maxMessageLength, channel), () -> {
+                messages.release();
+                routes.table.endRead();
+                queuedBytes -= byteCount;
+            });
+        } else if (messages.isReadable()) {
             // The channel's limit counts only the written bytes, so a buffer that may have to wait must not be larger.
-            channel.writeAndFlush(lastOutput.capacity(lastOutput.writerIndex()));
+            channel.writeAndFlush(messages.capacity(messages.writerIndex()));
         }
     }
 }

@@ -15,7 +15,7 @@ public final class PagedIntArray {
         return (int) (pairs.get(index >>> 1) >>> getShift(index));
     }
 
-    int getShared(int index) {
+    public int getShared(int index) {
         return (int) (pairs.getShared(index >>> 1) >>> getShift(index));
     }
 

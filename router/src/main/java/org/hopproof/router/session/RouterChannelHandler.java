@@ -21,6 +21,9 @@ import org.jspecify.annotations.Nullable;
 final class RouterChannelHandler extends ChannelInboundHandlerAdapter {
     private static final WriteBufferWaterMark WRITE_BUFFER = new WriteBufferWaterMark(1 << 17, 1 << 18);
 
+    /** Too little to count as a backlog. */
+    private static final int BRIDGED_READ_BYTES = RouterLoop.SMALL_READ_BYTES / 2;
+
     private final RouterConnection connection;
     private final RouterLoop loop;
     private @Nullable Channel channel;
@@ -35,6 +38,13 @@ final class RouterChannelHandler extends ChannelInboundHandlerAdapter {
 
     private boolean awaitsTurn;
     private boolean isWindowOpen = true;
+    private boolean isMoving;
+
+    /** Whether a {@link SocketLoopBridge} calls this handler. Set before the other loop gets the socket. */
+    private boolean isBridged;
+
+    private int readTimeoutSeconds;
+    private int writeTimeoutSeconds;
 
     RouterChannelHandler(RouterConnection connection, RouterLoop loop) {
         this.connection = connection;
@@ -48,7 +58,7 @@ final class RouterChannelHandler extends ChannelInboundHandlerAdapter {
             return new MaxMessageHandle() {
                 @Override
                 public int guess() {
-                    return turnBytes == 0 ? loop.getReadSize() : turnBytes;
+                    return isBridged ? BRIDGED_READ_BYTES : turnBytes == 0 ? loop.getReadSize() : turnBytes;
                 }
             };
         }
@@ -79,6 +89,9 @@ final class RouterChannelHandler extends ChannelInboundHandlerAdapter {
                 }
                 turnBytes = 0;
                 readInput(bytes);
+                if (isBridged) {
+                    updateAutoRead();
+                }
             }
         } finally {
             bytes.release();
@@ -120,12 +133,50 @@ final class RouterChannelHandler extends ChannelInboundHandlerAdapter {
     }
 
     private void updateAutoRead() {
-        if (getChannel().isOpen()) {
+        if (getChannel().isOpen() && !isMoving) {
             getChannel().config().setAutoRead(isWindowOpen && !awaitsTurn);
         }
     }
 
+    boolean isWritable() {
+        return !isMoving && getChannel().isWritable();
+    }
+
+    /** The idle timeouts start again on the other loop. */
+    @SuppressWarnings("ReferenceEquality")
+    void moveSocket() {
+        if (loop.socketLoop == loop.eventLoop) {
+            return;
+        }
+        Channel moved = getChannel();
+        isMoving = true;
+        moved.config().setAutoRead(false);
+        moved.deregister().addListener(deregistered -> {
+            if (moved.isOpen()) {
+                moved.pipeline().remove(IdleStateHandler.class);
+                moved.pipeline().replace(this, null, new SocketLoopBridge(this, loop.eventLoop));
+                isBridged = true;
+                loop.socketLoop.register(moved).addListener(registered -> connection.executeInSession(this::finishMove));
+            } else {
+                connection.endSession("the connection ended", Unpooled.EMPTY_BUFFER);
+            }
+        });
+    }
+
+    private void finishMove() {
+        if (!getChannel().isRegistered()) {
+            connection.endSession("the connection ended", Unpooled.EMPTY_BUFFER);
+            return;
+        }
+        isMoving = false;
+        setIdleTimeouts(readTimeoutSeconds, writeTimeoutSeconds);
+        updateAutoRead();
+        connection.scheduleBurstEnd();
+    }
+
     void setIdleTimeouts(int readSeconds, int writeSeconds) {
+        readTimeoutSeconds = readSeconds;
+        writeTimeoutSeconds = writeSeconds;
         if (getChannel().pipeline().get(IdleStateHandler.class) != null) {
             getChannel().pipeline().remove(IdleStateHandler.class);
         }

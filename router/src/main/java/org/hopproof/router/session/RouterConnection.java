@@ -151,6 +151,44 @@ public abstract class RouterConnection {
         channelHandler.setIdleTimeouts(readSeconds, writeSeconds);
     }
 
+    /** Moves the socket to {@link RouterLoop#socketLoop}, for a session that writes much and reads almost nothing. */
+    protected final void moveSocket() {
+        channelHandler.moveSocket();
+    }
+
+    /** A change is followed by {@link #onBurstEnd}. */
+    public final boolean isWritable() {
+        return channelHandler.isWritable();
+    }
+
+    /**
+     * Runs {@code task} on the socket's loop, in order with the writes to the channel. {@code completion} then runs on the
+     * connection's loop, in the order of these calls and even if the session has ended.
+     */
+    public final void executeOnSocketLoop(Runnable task, Runnable completion) {
+        if (getChannel().eventLoop().inEventLoop()) {
+            try {
+                task.run();
+            } finally {
+                completion.run();
+            }
+            return;
+        }
+        RouterContext.executeTask(getChannel().eventLoop(), () -> {
+            try {
+                task.run();
+            } catch (RuntimeException | Error e) {
+                // No later message may follow the missing ones.
+                getChannel().close();
+                getContext().log().error("{}: unexpected failure", router.describeSession(), e);
+            }
+            RouterContext.executeTask(getContext().getEventLoop(), () -> {
+                completion.run();
+                scheduleBurstEnd();
+            });
+        });
+    }
+
     public final RouterContext getContext() {
         return router.context;
     }

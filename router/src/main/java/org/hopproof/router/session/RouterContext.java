@@ -15,14 +15,16 @@ import org.slf4j.Logger;
  * @param log receives the sessions' events and warnings
  */
 public record RouterContext(Verifier verifier, RouterLoop loop, RouterMemory memory, Logger log) {
-    /** Takes the next event loop of {@code transport}. */
+    /** Takes the next two event loops of {@code transport}. */
     public static RouterContext create(Verifier verifier, Transport transport, RouterMemory memory, Logger log) {
-        return create(verifier, transport.getNextEventLoop(), memory, log);
+        RouterLoop loop = new RouterLoop(
+                transport.getNextEventLoop(), transport.getNextEventLoop(), verifier.getEventLoops().size());
+        return new RouterContext(verifier, loop, memory, log);
     }
 
     public static RouterContext create(Verifier verifier, EventLoop eventLoop, RouterMemory memory, Logger log) {
         return new RouterContext(
-                verifier, new RouterLoop(eventLoop, verifier.getEventLoops().size()), memory, log);
+                verifier, new RouterLoop(eventLoop, eventLoop, verifier.getEventLoops().size()), memory, log);
     }
 
     public EventLoop getEventLoop() {

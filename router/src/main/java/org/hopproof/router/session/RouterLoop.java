@@ -46,6 +46,10 @@ public final class RouterLoop {
     public final UpdateParser parser = new UpdateParser();
 
     final EventLoop eventLoop;
+
+    /** Encodes and writes the routes of strict mode, which took over a quarter of {@link #eventLoop}. It may be that loop. */
+    final EventLoop socketLoop;
+
     final MessageDispatcher dispatcher = new MessageDispatcher();
     private final int windowWeight;
     private byte[] inputBuffer = {};
@@ -59,7 +63,8 @@ public final class RouterLoop {
     private boolean isTurnScheduled;
     private boolean isFlushScheduled;
 
-    RouterLoop(EventLoop eventLoop, int partitionCount) {
+    RouterLoop(EventLoop eventLoop, EventLoop socketLoop, int partitionCount) {
+        this.socketLoop = socketLoop;
         this.eventLoop = eventLoop;
         windowWeight = WINDOW_WEIGHT * Math.min(partitionCount, MAX_WINDOW_PARTITION_COUNT);
     }

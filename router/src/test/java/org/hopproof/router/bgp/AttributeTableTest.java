@@ -14,6 +14,27 @@ class AttributeTableTest {
     private record Entry(long handle, byte[] bytes) {}
 
     @Test
+    void anEntryOutlastsItsRemovalAndTheTableUntilEarlierReadsHaveEnded() {
+        UnpooledByteBufAllocator allocator = new UnpooledByteBufAllocator(true);
+        AttributeTable table = new AttributeTable(allocator, byteCount -> {}, byteCount -> {});
+        long handle = table.addEntry(new byte[] {1}, 1);
+        table.beginRead();
+        table.beginRead();
+        table.removeEntry(handle);
+        table.endRead();
+        table.beginRead();
+        table.addEntry(new byte[] {2}, 1);
+        assertThat(table.loadEntry(handle, new byte[1])).containsExactly(1);
+
+        table.endRead();
+        assertThat(table.addEntry(new byte[] {3}, 1)).isEqualTo(handle);
+        table.close();
+        assertThat(table.loadEntry(handle, new byte[1])).containsExactly(3);
+        table.endRead();
+        assertThat(allocator.metric().usedDirectMemory()).isZero();
+    }
+
+    @Test
     void returnsEveryEntryAndReusesFreedMemoryForAnyLength() {
         UnpooledByteBufAllocator allocator = new UnpooledByteBufAllocator(true);
         AtomicLong usedBytes = new AtomicLong();
@@ -26,7 +47,7 @@ class AttributeTableTest {
             if (entries.size() > random.nextInt(400)) {
                 Entry entry = entries.remove(random.nextInt(entries.size()));
                 assertThat(table.getAttributes(entry.handle).entry).isEqualTo(entry.bytes);
-                assertThat(Arrays.copyOf(table.loadEntry(entry.handle), entry.bytes.length))
+                assertThat(Arrays.copyOf(table.loadEntry(entry.handle, new byte[0]), entry.bytes.length))
                         .isEqualTo(entry.bytes);
                 table.prefetchEntry(entry.handle);
                 table.removeEntry(entry.handle);
