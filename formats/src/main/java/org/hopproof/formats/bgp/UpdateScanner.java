@@ -130,7 +130,8 @@ public final class UpdateScanner {
         for (int keyOffset = 0; keyOffset < end - start; keyOffset += PAIR_BYTES) {
             int offset = Math.min(start + keyOffset, end - PAIR_BYTES);
             long first = (long) WORD.get(bytes, offset) + (long) WORD.get(BLOCK_KEY, keyOffset);
-            long second = (long) WORD.get(bytes, offset + Long.BYTES) + (long) WORD.get(BLOCK_KEY, keyOffset + Long.BYTES);
+            long second =
+                    (long) WORD.get(bytes, offset + Long.BYTES) + (long) WORD.get(BLOCK_KEY, keyOffset + Long.BYTES);
             lowSum += first * second;
             highSum += Math.multiplyHigh(first, second);
         }

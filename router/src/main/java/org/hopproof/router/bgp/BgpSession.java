@@ -298,8 +298,8 @@ final class BgpSession extends RouterConnection {
             router.setCandidateSession(this, candidates);
         }
         if (receivesVerdicts()) {
-            VerdictSender sender = new VerdictSender(
-                    this, routerOpen, new NextHops(Objects.requireNonNull(ownAddress), address));
+            VerdictSender sender =
+                    new VerdictSender(this, routerOpen, new NextHops(Objects.requireNonNull(ownAddress), address));
             if (routerOpen.isRestarting) {
                 sender.writeEndOfRib(Family.ALL_MASK);
                 sender.flush();

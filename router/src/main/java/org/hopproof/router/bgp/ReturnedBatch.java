@@ -104,7 +104,8 @@ final class ReturnedBatch {
         writer.finishMessage();
         output.writeBytes(otherMessages);
         // The channel's limit counts only the written bytes, so a buffer that may have to wait must not be much larger.
-        channel.writeAndFlush(output.writerIndex() < output.capacity() / 2 ? output.capacity(output.writerIndex()) : output);
+        channel.writeAndFlush(
+                output.writerIndex() < output.capacity() / 2 ? output.capacity(output.writerIndex()) : output);
     }
 
     private void prefetchEntries(int start) {

@@ -156,7 +156,9 @@ final class RouterChannelHandler extends ChannelInboundHandlerAdapter {
                 moved.pipeline().remove(IdleStateHandler.class);
                 moved.pipeline().replace(this, null, new SocketLoopBridge(this, loop.eventLoop));
                 isBridged = true;
-                loop.socketLoop.register(moved).addListener(registered -> connection.executeInSession(this::finishMove));
+                loop.socketLoop
+                        .register(moved)
+                        .addListener(registered -> connection.executeInSession(this::finishMove));
             } else {
                 connection.endSession("the connection ended", Unpooled.EMPTY_BUFFER);
             }

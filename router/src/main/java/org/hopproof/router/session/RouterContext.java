@@ -18,13 +18,18 @@ public record RouterContext(Verifier verifier, RouterLoop loop, RouterMemory mem
     /** Takes the next two event loops of {@code transport}. */
     public static RouterContext create(Verifier verifier, Transport transport, RouterMemory memory, Logger log) {
         RouterLoop loop = new RouterLoop(
-                transport.getNextEventLoop(), transport.getNextEventLoop(), verifier.getEventLoops().size());
+                transport.getNextEventLoop(),
+                transport.getNextEventLoop(),
+                verifier.getEventLoops().size());
         return new RouterContext(verifier, loop, memory, log);
     }
 
     public static RouterContext create(Verifier verifier, EventLoop eventLoop, RouterMemory memory, Logger log) {
         return new RouterContext(
-                verifier, new RouterLoop(eventLoop, eventLoop, verifier.getEventLoops().size()), memory, log);
+                verifier,
+                new RouterLoop(eventLoop, eventLoop, verifier.getEventLoops().size()),
+                memory,
+                log);
     }
 
     public EventLoop getEventLoop() {

@@ -77,7 +77,8 @@ class StrictSocketTest {
         Socket socket = new Socket("127.0.0.1", listener.getAddresses().get(0).port());
         socket.setSoTimeout(120_000);
         socket.getOutputStream()
-                .write(TableEncoder.encodeSessionStart(createTable(0).createInternalOpen(sendFamilies, receiveFamilies)));
+                .write(TableEncoder.encodeSessionStart(
+                        createTable(0).createInternalOpen(sendFamilies, receiveFamilies)));
         return socket;
     }
 
