@@ -336,6 +336,7 @@ the [manual](../docs/README.md) describes the present.
 - [lost-replica-revision-outranks-later-customers](bug-lost-replica-revision-outranks-later-customers.md): If a forced recovery also lost a `log replace`, earlier customers could replace those of a later `policy set`.
 - [mass-expiry-before-23-seconds](bug-mass-expiry-before-23-seconds.md): When the refresh of many paths failed at once, verdicts turned `unknown` before 23 s, or outlasted the 30 s.
 - [matching-med-aggregate](bug-matching-med-aggregate.md): In FRR one rejection withdrew an aggregate with `matching-MED-only`.
+- [miscompiled-peer-lock](bug-miscompiled-peer-lock.md): Java 17 with default options miscompiled a loop, so light hosts committed wrong peer locks.
 - [missed-replacement](bug-missed-replacement.md): A replica that was down during `log replace` denied the new replicas.
 - [missing-history-blocks-network](bug-missing-history-blocks-network.md): On a log that had lost a block, a readmitted network never started, and a queued request never ran.
 - [move-after-customer-changes](bug-move-after-customer-changes.md): A `move` ended in `commitment_lost` after two changes of customers at the other host.

@@ -95,7 +95,7 @@ An earlier run of 7,000, without the back-off and the routes through relays, was
 
 No verdict was wrong. A wrong lock in a committed tree would give both symptoms, but I have no evidence of one. 47,000 builds of 40 trees on fresh threads, all scalar, gave equal roots and proofs.
 The 264 came with vector lanes on a processor with 16 of them, in a JVM without the daemons' compiler options; the single case was scalar. It may be a fault of the benchmark's shared directories, or of the product.
-The next step is to log the tree's inputs at a mismatch, and the link of an unconfirmed peering.
+It was neither: [the compiler had dropped an iteration of a loop](bug-miscompiled-peer-lock.md).
 
 ## Why a restart still sends every route to every host
 

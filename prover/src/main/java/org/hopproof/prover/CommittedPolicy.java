@@ -82,6 +82,7 @@ public final class CommittedPolicy implements OwnCommitment {
         Int2ObjectOpenHashMap<byte[]> table = new Int2ObjectOpenHashMap<>(indices.length);
         for (int position = 0; position < indices.length; position++) {
             int subject = directory.getAsn(indices[position]);
+            tree.checkLeaf(indices[position], proofs[position]);
             table.put(subject, createEntry(keyedClaims, subject, proofs[position], 0));
         }
         entries = table;

@@ -186,7 +186,9 @@ public final class Prover {
     boolean mayLackEpoch(int epoch) {
         StateView known = view;
         CommittedPolicy committed = current;
-        return known.status() == StateStatus.READY && !group.isReplaced() && (committed == null || committed.getEpoch() < epoch);
+        return known.status() == StateStatus.READY
+                && !group.isReplaced()
+                && (committed == null || committed.getEpoch() < epoch);
     }
 
     /** Returns whether a querier can get an answer about the unknown {@code epoch} sooner from another host. */

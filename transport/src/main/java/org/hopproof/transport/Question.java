@@ -80,8 +80,9 @@ public final class Question {
         INT.set(bytes, offset + 12, proverEpoch);
         INT.set(bytes, offset + 16, subjectEpoch);
         boolean hasRootPrefix = rootPrefix != 0 && linkTokens[LINK_TOKEN_COUNT - 2] == 0;
-        bytes[offset + FLAGS_OFFSET] =
-                (byte) ((requiresToken ? REQUIRES_TOKEN : 0) | (hasRootPrefix ? HAS_ROOT_PREFIX : 0) | (awaitsSync ? AWAITS_SYNC : 0));
+        bytes[offset + FLAGS_OFFSET] = (byte) ((requiresToken ? REQUIRES_TOKEN : 0)
+                | (hasRootPrefix ? HAS_ROOT_PREFIX : 0)
+                | (awaitsSync ? AWAITS_SYNC : 0));
         LONG.set(bytes, offset + ANSWER_TOKEN_OFFSET, answerToken);
         for (int index = 0; index < LINK_TOKEN_COUNT; index++) {
             LONG.set(bytes, offset + LINK_TOKENS_OFFSET + index * Long.BYTES, linkTokens[index]);

@@ -141,6 +141,27 @@ public final class TieredTree {
                 : null;
     }
 
+    /**
+     * Raises {@link IllegalStateException} unless the subject's leaf in {@code proof} has the relation of the specification.
+     * This shares no state with the build, so it detects a leaf that a faulty compiler or machine has changed.
+     */
+    public void checkLeaf(int subjectIndex, byte[] proof) {
+        boolean isProvider = Arrays.binarySearch(spec.providerIndices(), subjectIndex) >= 0;
+        byte[] peerKey = findPeerKey(subjectIndex);
+        if (Proofs.isProvider(proof, 0) != isProvider
+                || (peerKey != null
+                        && !new PeerLocks()
+                                .verifyPeerKey(
+                                        createAddress().setSubject(0, subjectIndex),
+                                        proof,
+                                        Proofs.SECRET_OFFSET,
+                                        peerKey,
+                                        0))) {
+            throw new IllegalStateException(
+                    "a leaf of epoch " + spec.epoch() + " contradicts the policy; restart the node");
+        }
+    }
+
     /** Returns the 32 secret bytes from which the peer fields of non-peers are derived. */
     public byte[] getDecoyKey() {
         return HASHER.get().stream.readBytes(spec, 0, 2);

@@ -2,6 +2,7 @@ package org.hopproof.core.proof;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 import static org.hopproof.core.proof.ExampleNetwork.getAsn;
 
 import java.util.Arrays;
@@ -63,6 +64,19 @@ class TieredTreeTest {
                                     Arrays.copyOf(reference.createProof(getAsn(subject)), reference.getPaddedLength()));
                 }
             }
+        }
+    }
+
+    @Test
+    void leafCheckRejectsAChangedRelationOrLock() {
+        TreeSpec spec = ExampleNetwork.generate(200, 129, 1).spec();
+        TieredTree tree = TieredTree.build(spec, ExampleNetwork::getAsn, TieredTree.SMALL_SUBTREE_HEIGHT);
+        for (int subject : new int[] {spec.providerIndices()[0], spec.peerIndices()[0]}) {
+            byte[] proof = tree.createProof(subject, ExampleNetwork::getAsn);
+            tree.checkLeaf(subject, proof);
+
+            proof[Proofs.isProvider(proof, 0) ? 0 : Proofs.SIBLINGS_OFFSET - 1] ^= 1;
+            assertThatIllegalStateException().isThrownBy(() -> tree.checkLeaf(subject, proof));
         }
     }
 
