@@ -146,6 +146,7 @@ the [manual](../docs/README.md) describes the present.
 - [real-topology](real-topology.md): CAIDA's topology with default settings, and the failure of its largest network.
 - [testing-0.5.0](testing-0.5.0.md): What a model that wrote none of the code tried on real processes: what held, what broke, and which tests became less strict.
 - [testing-record-and-format-2](testing-record-and-format-2.md): Faults on real processes, a review of format 2 and the reports, and which changed tests are as strict.
+- [testing-last-changes](testing-last-changes.md): Why the promise check missed deadlines, a false accusation that its new check of reports found, an upgrade of a running federation, and a review of changed fault tests.
 - [testing-relays-holds-and-failover](testing-relays-holds-and-failover.md): Lying relays, holds and saved answers in the promise check, two regressions that only old reproductions found, and a review of reports.
 
 ## Bugs
