@@ -81,3 +81,7 @@ One profile of `mass-reset` at 600,000/s on one thread, 1,615 samples, about 1.0
 
 No Java method has over 3.3%. The generator took 6% of the cores in that run, so each such method is 0.2% of the headline rate. **Nothing was changed.** Nearly half follows the 280 bytes of an update,
 most of which are link tokens; a session's dictionary of tokens would cut that at both ends, and needs a new protocol version.
+
+## The host reports its load
+
+**Question for many machines.** With the load in the heartbeat, does an overload keep the rate of a client that never repeats, and do the routers of failed hosts still keep 99.9%?

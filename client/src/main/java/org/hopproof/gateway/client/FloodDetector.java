@@ -8,27 +8,34 @@ final class FloodDetector {
     /** 20,000 a second, which take the node under 2% of a core. */
     static final int MAX_REFUSAL_COUNT = 1_000;
 
-    /** The part of the windows that does not follow the node's results. It is divided among the limited sessions. */
-    static final int BASE_WINDOW = 2_048;
+    /**
+     * The part of the windows that does not follow the node's results, for all limited sessions together. Each refusal takes one
+     * from it, because the node may have many such connections.
+     */
+    private static final int MAX_BASE_WINDOW = 2_048;
 
-    private static final int MIN_BASE_WINDOW = 16;
+    private static final int MIN_BASE_WINDOW = 256;
+    private static final int BASE_WINDOW_STEP = 128;
+    private static final int MIN_SESSION_WINDOW = 16;
 
     final List<SendWindow> limitedWindows = new ArrayList<>();
-    private int periodTick;
+    private int baseWindow = MAX_BASE_WINDOW;
     private int refusedCount;
 
     /** Returns whether the refusals of this period take a noticeable share of the node's time. */
-    boolean recordRefusal(int tick) {
-        refusedCount = tick == periodTick ? refusedCount + 1 : 1;
-        periodTick = tick;
-        return refusedCount > MAX_REFUSAL_COUNT;
+    boolean recordRefusal() {
+        baseWindow = Math.max(MIN_BASE_WINDOW, baseWindow - 1);
+        return ++refusedCount > MAX_REFUSAL_COUNT;
     }
 
-    void expireLimits(int tick) {
+    void beginPeriod(int tick) {
+        refusedCount = 0;
+        baseWindow = Math.min(MAX_BASE_WINDOW, baseWindow + BASE_WINDOW_STEP);
         limitedWindows.removeIf(window -> window.expireLimit(tick));
     }
 
+    /** Returns one session's share. */
     int getBaseWindow() {
-        return Math.max(MIN_BASE_WINDOW, BASE_WINDOW / Math.max(1, limitedWindows.size()));
+        return Math.max(MIN_SESSION_WINDOW, baseWindow / Math.max(1, limitedWindows.size()));
     }
 }

@@ -55,7 +55,7 @@ final class SendWindow {
             return;
         }
         refusedCount++;
-        if (detector.recordRefusal(tick)) {
+        if (detector.recordRefusal()) {
             if (!isLimited) {
                 detector.limitedWindows.add(this);
             }

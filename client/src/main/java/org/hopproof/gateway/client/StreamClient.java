@@ -359,7 +359,7 @@ public final class StreamClient {
 
     private void advanceTick() {
         tick++;
-        floodDetector.expireLimits(tick);
+        floodDetector.beginPeriod(tick);
         deferringSessions.removeIf(this::sendDeferredRoutes);
         pending.completeUntilTick(tick - timeoutTicks, timedOut);
         int silenceTicks = Math.max(MIN_SILENCE_TICKS, timeoutTicks);

@@ -2,59 +2,85 @@ package org.hopproof.gateway.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The node is a model with a queue, in which a refusal costs 40% of a verdict, and refusals come first. Rates are per millisecond. */
 class SendWindowTest {
     private static final int TICK_MILLIS = 50;
     private static final double REFUSAL_COST = 0.4;
 
-    private final FloodDetector detector = new FloodDetector();
-    private final SendWindow window = new SendWindow(detector);
+    private final List<FloodDetector> detectors = new ArrayList<>();
+    private final List<SendWindow> windows = new ArrayList<>();
+    private final Queue<SendWindow> queue = new ArrayDeque<>();
     private long nowMillis;
+    private long offeredCount;
     private long deferredCount;
     private int queueMillis = 30;
-    private int queuedCount;
     private double spareWork;
+
+    private void openSessions(int connectionCount, int sessionCount) {
+        for (int connection = 0; connection < connectionCount; connection++) {
+            detectors.add(new FloodDetector());
+        }
+        for (int session = 0; session < sessionCount; session++) {
+            windows.add(new SendWindow(detectors.get(session % connectionCount)));
+        }
+    }
 
     /** Returns the mean rate that the node has served. */
     private double offerRoutes(int offeredRate, int capacity, int millis) {
         long servedTotal = 0;
         for (long endMillis = nowMillis + millis; nowMillis < endMillis; nowMillis++) {
-            int sentCount = 0;
             int tick = (int) (nowMillis / TICK_MILLIS);
-            detector.expireLimits(tick);
-            while (sentCount < offeredRate && (!window.isLimited() || window.admitRoute(tick))) {
-                window.recordAnnouncement();
-                sentCount++;
+            if (nowMillis % TICK_MILLIS == 0) {
+                detectors.forEach(detector -> detector.beginPeriod(tick));
             }
-            deferredCount += offeredRate - sentCount;
-            int refusedCount = Math.max(0, queuedCount + sentCount - queueMillis * capacity);
-            queuedCount += sentCount - refusedCount;
-            spareWork = Math.min(spareWork, 0) + capacity - REFUSAL_COST * refusedCount;
-            int servedCount = (int) Math.max(0, Math.min(queuedCount, spareWork));
-            spareWork -= servedCount;
-            queuedCount -= servedCount;
-            for (int index = 0; index < servedCount + refusedCount; index++) {
-                window.recordResult(index >= servedCount, tick);
+            List<SendWindow> refused = new ArrayList<>();
+            for (int count = 0; count < offeredRate; count++) {
+                SendWindow window = windows.get((int) (offeredCount++ % windows.size()));
+                if (window.isLimited() && !window.admitRoute(tick)) {
+                    deferredCount++;
+                } else {
+                    window.recordAnnouncement();
+                    (queue.size() < queueMillis * capacity ? queue : refused).add(window);
+                }
             }
-            servedTotal += servedCount;
+            refused.forEach(window -> window.recordResult(true, tick));
+            spareWork = Math.min(spareWork, 0) + capacity - REFUSAL_COST * refused.size();
+            for (; spareWork >= 1 && !queue.isEmpty(); spareWork--, servedTotal++) {
+                queue.remove().recordResult(false, tick);
+            }
         }
         return (double) servedTotal / millis;
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {1_500, 3_000, 10_000})
-    void floodKeepsNearlyAllOfTheCapacity(int offeredRate) {
+    @CsvSource({"1500, 1, 1", "3000, 1, 1", "10000, 1, 1", "10000, 23, 23", "10000, 7, 100"})
+    void floodKeepsNearlyAllOfTheCapacity(int offeredRate, int connectionCount, int sessionCount) {
+        openSessions(connectionCount, sessionCount);
         offerRoutes(offeredRate, 1_000, 1_000);
 
         assertThat(offerRoutes(offeredRate, 1_000, 1_000)).isGreaterThan(950);
     }
 
+    /** No session alone has enough refusals to notice. */
+    @Test
+    void floodOfManyColdSessionsKeepsMostOfTheCapacity() {
+        openSessions(7, 100);
+        offerRoutes(3_000, 300, 1_000);
+
+        assertThat(offerRoutes(3_000, 300, 1_000)).isGreaterThan(270);
+    }
+
     @Test
     void limitFollowsTheCapacityInBothDirections() {
+        openSessions(1, 1);
         offerRoutes(3_000, 1_000, 1_000);
 
         offerRoutes(3_000, 300, 1_500);
@@ -67,29 +93,32 @@ class SendWindowTest {
     /** A node refuses only once its queue is full, and then in bulk. */
     @Test
     void limitStopsRisingWhileTheNodeFallsBehind() {
+        openSessions(1, 1);
         offerRoutes(3_000, 1_000, 1_000);
         // A queue that is far from full, so that nothing is refused.
         queueMillis = 10_000;
 
         offerRoutes(3_000, 1_000, 1_000);
 
-        assertThat(queuedCount).isLessThan(100_000);
+        assertThat(queue.size()).isLessThan(100_000);
     }
 
     @Test
-    void sessionWithFewRefusalsIsNeverLimited() {
-        offerRoutes(30, 5, 2_000);
+    void connectionWithFewRefusalsIsNeverLimited() {
+        openSessions(1, 1);
+        offerRoutes(20, 5, 2_000);
 
         assertThat(deferredCount).isZero();
     }
 
     @Test
     void limitEndsAfterTheFlood() {
+        openSessions(1, 1);
         offerRoutes(3_000, 1_000, 1_000);
-        assertThat(window.isLimited()).isTrue();
+        assertThat(windows.get(0).isLimited()).isTrue();
 
         offerRoutes(10, 1_000, 1_200);
 
-        assertThat(window.isLimited()).isFalse();
+        assertThat(windows.get(0).isLimited()).isFalse();
     }
 }

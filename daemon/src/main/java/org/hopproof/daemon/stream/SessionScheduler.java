@@ -35,6 +35,12 @@ final class SessionScheduler {
     /** A backlog of up to this many requests goes to the verifier however old it is, since refusing it would gain little. */
     static final int MIN_REFUSED_BACKLOG = 2_048;
 
+    /**
+     * More than a loop begins within the wait limit, even from its cache. A client learns of a flood only from a refusal, and all
+     * that it has sent by then must be read and refused. So a hopeless backlog is refused before it is old.
+     */
+    static final int MAX_WAITING_COUNT = 1 << 17;
+
     private static final int UNLIMITED = Integer.MAX_VALUE;
 
     /** One session's work on this event loop. */
@@ -99,9 +105,12 @@ final class SessionScheduler {
      * for every long queue, because requests that waited in the socket would escape their deadline.
      */
     boolean isQueueFull(Client client, boolean isShortOfMemory) {
-        return client.isWaiting
-                && client.getWaitingCount()
-                        >= (isShortOfMemory ? waitingCount / waitingClients.size() : client.maxWaitingCount);
+        if (!client.isWaiting) {
+            return false;
+        }
+        boolean isLoopFull = isShortOfMemory || waitingCount >= MAX_WAITING_COUNT;
+        return client.getWaitingCount() >= client.maxWaitingCount
+                || (isLoopFull && client.getWaitingCount() >= waitingCount / waitingClients.size());
     }
 
     /** Follows the refusal of one or more requests of {@code client}. */

@@ -185,6 +185,19 @@ class SessionSchedulerTest {
     }
 
     @Test
+    void hopelessBacklogIsRefusedOnArrivalExceptForASmallRouter() {
+        Router flood = new Router(0, CACHED_NANOS);
+        Router small = new Router(0, COLD_NANOS);
+
+        for (int count = 1; count <= 2 * SessionScheduler.MAX_WAITING_COUNT; count++) {
+            (count % 1_000 == 0 ? small : flood).sendRequest(nowNanos);
+        }
+
+        assertThat(flood.getWaitingCount()).isBetween(130_000, SessionScheduler.MAX_WAITING_COUNT);
+        assertThat(small.refusedCount).isZero();
+    }
+
+    @Test
     void cachedUpdatesGetAShareOfTheTimeAndNotOfTheRequests() {
         addFlood(1, 3);
         Router cached = new Router(3 * CAPACITY, CACHED_NANOS);

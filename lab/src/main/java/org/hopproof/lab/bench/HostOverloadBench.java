@@ -102,12 +102,14 @@ public final class HostOverloadBench {
                     + (SMALL_ROUTER_COUNT + 2) + " with cold caches");
         }
         int lowestRate = rates.stream().mapToInt(rate -> rate).min().orElseThrow();
+        // The normal load is cold, and costs about eight times as much as a known path.
+        int normalRate = lowestRate / (flood == Flood.TABLE ? 16 : 2);
         List<HostOverloadReport.Row> rows = new ArrayList<>();
         // The first flood is not reported. A host of thousands of networks on few cores is still compiling then.
         for (int rate : Stream.concat(Stream.of(lowestRate), rates.stream()).toList()) {
             progress.accept("Offering " + rate + " updates/s");
             int[] routers = Arrays.copyOfRange(networks, rows.size() * shareSize, (rows.size() + 1) * shareSize);
-            rows.add(runFlood(lab, hostName, rate, planTraffic(routers, rate, lowestRate / 2)));
+            rows.add(runFlood(lab, hostName, rate, planTraffic(routers, rate, normalRate)));
         }
         return rows.subList(1, rows.size());
     }
