@@ -22,8 +22,9 @@ import org.jspecify.annotations.Nullable;
 final class VerdictChecker {
     static final int MAX_EXAMPLE_COUNT = 10;
 
-    /** Checking citations costs about as much as a verdict, so above this rate they are sampled. */
-    private static final int CITATION_CHECKS_PER_SECOND = 50_000;
+    /** Checking citations costs about as much as a verdict, so above this rate they are sampled. The hosts share the cores. */
+    private static final int CITATION_CHECKS_PER_SECOND =
+            Math.min(50_000, 2_000 * Runtime.getRuntime().availableProcessors());
 
     private final Topology topology;
     private final Oracle oracle;

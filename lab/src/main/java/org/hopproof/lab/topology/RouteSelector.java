@@ -2,6 +2,7 @@ package org.hopproof.lab.topology;
 
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.BitSet;
 import java.util.SplittableRandom;
 
 /**
@@ -13,8 +14,8 @@ import java.util.SplittableRandom;
  */
 public final class RouteSelector {
     /*
-     * Only the origin's transitive providers have customer routes, and only their peers have peer routes. setOrigin
-     * computes both sets, which are small. Every other network has a provider route, computed on demand and memoized.
+     * Only the origin's transitive providers have customer routes. setOrigin computes that set, which is small. Their
+     * peers have peer routes, and every other network has a provider route. Both are computed on demand and memoized.
      * One origin therefore costs far less than a pass over the graph, and no table per verifier is stored.
      */
 
@@ -64,12 +65,6 @@ public final class RouteSelector {
                 offerRoute(provider, customer, FROM_CUSTOMER);
             }
         }
-        for (int head = 0; head < queue.size(); head++) {
-            int exporter = queue.getInt(head);
-            for (int peer : graph.getPeers(exporter)) {
-                offerRoute(peer, exporter, FROM_PEER);
-            }
-        }
     }
 
     /**
@@ -78,7 +73,7 @@ public final class RouteSelector {
      */
     public boolean findRoute(int network, IntArrayList path) {
         path.clear();
-        resolveProviderRoute(network);
+        resolveRoute(network);
         return sources[network] != NO_ROUTE && network != origin && appendRoute(network, network, path);
     }
 
@@ -100,7 +95,7 @@ public final class RouteSelector {
                 continue;
             }
             int leaker = drawElement(candidates, random);
-            resolveProviderRoute(leaker);
+            resolveRoute(leaker);
             if ((sources[leaker] == FROM_PEER || sources[leaker] == FROM_PROVIDER)
                     && appendHop(network, leaker, path)
                     && appendRoute(network, leaker, path)) {
@@ -128,7 +123,11 @@ public final class RouteSelector {
         return hop != verifier && !path.contains(hop) && path.add(hop);
     }
 
-    private void resolveProviderRoute(int network) {
+    private void resolveRoute(int network) {
+        if (generations[network] == generation) {
+            return;
+        }
+        offerPeerRoutes(network);
         if (generations[network] == generation) {
             return;
         }
@@ -137,13 +136,32 @@ public final class RouteSelector {
         sources[network] = NO_ROUTE;
         int best = -1;
         for (int provider : graph.getUpstreams(network)) {
-            resolveProviderRoute(provider);
+            resolveRoute(provider);
             if (sources[provider] != NO_ROUTE && (best < 0 || isPreferred(network, provider, best))) {
                 best = provider;
             }
         }
         if (best >= 0) {
             offerRoute(network, best, FROM_PROVIDER);
+        }
+    }
+
+    /** A large network has thousands of peers, and the origin only dozens of transitive providers. */
+    private void offerPeerRoutes(int network) {
+        BitSet peerSet = graph.getPeerSet(network);
+        if (peerSet == null) {
+            for (int peer : graph.getPeers(network)) {
+                if (generations[peer] == generation && sources[peer] == FROM_CUSTOMER) {
+                    offerRoute(network, peer, FROM_PEER);
+                }
+            }
+            return;
+        }
+        int[] exporters = queue.elements();
+        for (int index = 0; index < queue.size(); index++) {
+            if (peerSet.get(exporters[index])) {
+                offerRoute(network, exporters[index], FROM_PEER);
+            }
         }
     }
 

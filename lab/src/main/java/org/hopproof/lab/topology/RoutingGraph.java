@@ -2,8 +2,10 @@ package org.hopproof.lab.topology;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.stream.IntStream;
 import org.hopproof.core.policy.Relation;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The links over which routes travel, by network index. A transit link exists where the customer lists the provider,
@@ -12,9 +14,12 @@ import org.hopproof.core.policy.Relation;
  * <p>Immutable and thread-safe. Callers must not modify the arrays.
  */
 public final class RoutingGraph {
+    private static final int MIN_PEER_SET_SIZE = 64;
+
     private final Topology topology;
     private final int[][] providers;
     private final int[][] peers;
+    private final @Nullable BitSet[] peerSets;
     private final int[][] customers;
     private final int[][] upstreams;
 
@@ -41,6 +46,14 @@ public final class RoutingGraph {
                         .filter(neighbor -> index != excluded && neighbor != excluded)
                         .filter(peer -> topology.getPolicy(peer).getRelation(topology.getAsn(index)) == Relation.PEER)
                         .toArray());
+        peerSets = new BitSet[size];
+        for (int index = 0; index < size; index++) {
+            if (peers[index].length >= MIN_PEER_SET_SIZE) {
+                BitSet peerSet = new BitSet(size);
+                IntStream.of(peers[index]).forEach(peerSet::set);
+                peerSets[index] = peerSet;
+            }
+        }
         IntArrayList[] customerLists = new IntArrayList[size];
         Arrays.setAll(customerLists, index -> new IntArrayList());
         for (int customer = 0; customer < size; customer++) {
@@ -105,6 +118,12 @@ public final class RoutingGraph {
 
     public int[] getPeers(int index) {
         return peers[index];
+    }
+
+    /** Returns null for a network with few peers. */
+    @Nullable
+    BitSet getPeerSet(int index) {
+        return peerSets[index];
     }
 
     public int[] getCustomers(int index) {
