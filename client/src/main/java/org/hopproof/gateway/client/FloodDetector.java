@@ -18,9 +18,13 @@ final class FloodDetector {
     private static final int BASE_WINDOW_STEP = 128;
     private static final int MIN_SESSION_WINDOW = 16;
 
+    /** Longer than the interval of heartbeats. */
+    private static final int SHORTAGE_TICKS = 5;
+
     final List<SendWindow> limitedWindows = new ArrayList<>();
     private int baseWindow = MAX_BASE_WINDOW;
     private int refusedCount;
+    private int remainingShortTicks;
 
     /** Returns whether the refusals of this period take a noticeable share of the node's time. */
     boolean recordRefusal() {
@@ -28,7 +32,18 @@ final class FloodDetector {
         return ++refusedCount > MAX_REFUSAL_COUNT;
     }
 
+    /** Records that a new route has exceeded its window, or that the host says that it refuses. */
+    void recordShortage() {
+        remainingShortTicks = SHORTAGE_TICKS;
+    }
+
+    /** Returns whether new routes need all of the host's time. */
+    boolean isShort() {
+        return remainingShortTicks > 0;
+    }
+
     void beginPeriod(int tick) {
+        remainingShortTicks = Math.max(0, remainingShortTicks - 1);
         refusedCount = 0;
         baseWindow = Math.min(MAX_BASE_WINDOW, baseWindow + BASE_WINDOW_STEP);
         limitedWindows.removeIf(window -> window.expireLimit(tick));

@@ -2,7 +2,6 @@ package org.hopproof.gateway.client;
 
 import static org.hopproof.gateway.client.RouteOwners.NONE;
 
-import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.hopproof.core.path.Update;
@@ -51,11 +50,8 @@ final class Repeater {
     /** 50 to 60 ms. A healthy host is rarely slower, and the other one has time for several rounds of questions. */
     static final int OVERDUE_TICKS = 6;
 
-    /** A host that has answered nothing for this long is stalled. An overloaded one is late too, but answers or refuses. */
-    private static final int STALL_TICKS = OVERDUE_TICKS - 1;
-
     /** The second chance of a repetition, for a request whose host stalled only after it was sent. */
-    private static final int LATE_TICKS = OVERDUE_TICKS + STALL_TICKS;
+    private static final int LATE_TICKS = 2 * OVERDUE_TICKS - 1;
 
     /** From this age on a request is not repeated, and its inconclusive result waits for no better one. */
     static final int DEADLINE_TICKS = 18;
@@ -67,6 +63,10 @@ final class Repeater {
     private static final int WIN_SCORE = RepeatBudget.REQUESTS_PER_REPETITION;
 
     private static final int SWITCH_SCORE = 4 * WIN_SCORE;
+
+    /** A host with more is stalled: it is paused or cut off. One at three times its capacity has two or three. */
+    private static final int MAX_FAILURES_PER_SUCCESS = 8;
+
     private static final int MAX_SCANNED_SLOTS = 16_384;
 
     /** The moves in a tick after a request of this session was overdue or refused. */
@@ -93,12 +93,13 @@ final class Repeater {
     /** By host, the owner that stands for its present connection: the host's index, plus the number of hosts for each loss. */
     private final int[] currentOwners;
 
-    /** By host, the tick of its last conclusive result or refusal. */
-    private final int[] answerTicks;
-
     private int preferredHost;
     private int switchScore;
 
+    /** The preferred host's requests that were overdue or inconclusive, and its conclusive results. Both halve with each tick. */
+    private double recentFailureCount;
+
+    private double recentSuccessCount;
     private int scanSlot;
     private int scanLimit;
     private int remainingScanCount;
@@ -109,8 +110,6 @@ final class Repeater {
         this.hosts = hosts.toArray(Host[]::new);
         this.listener = listener;
         this.scheduler = scheduler;
-        answerTicks = new int[hosts.size()];
-        Arrays.fill(answerTicks, scheduler.tick);
         currentOwners = IntStream.range(0, hosts.size()).toArray();
     }
 
@@ -224,6 +223,7 @@ final class Repeater {
     private void switchHost(int host) {
         preferredHost = host;
         switchScore = 0;
+        recentFailureCount = 0;
         scheduler.switchCount++;
     }
 
@@ -239,7 +239,7 @@ final class Repeater {
         int host = Integer.bitCount(request.sentMask) == 1 && getAgeTicks(request) < DEADLINE_TICKS
                 ? findOtherHost(request.sentMask)
                 : NONE;
-        if (host == NONE || !mayRelieve(host, request.firstHost) || !budget.takeRepetition(scheduler.tick)) {
+        if (host == NONE || !mayRelieve(host) || !budget.takeRepetition(scheduler.tick)) {
             return NONE;
         }
         scheduler.repetitionCount++;
@@ -247,11 +247,11 @@ final class Repeater {
     }
 
     /**
-     * Returns whether {@code host} may take work from {@code slowHost}. That work meets a cold cache, and so costs about three
+     * Returns whether {@code host} may take work from another. That work meets a cold cache, and so costs about three
      * times as much. A host with a backlog therefore relieves only one that has stalled, or that the session has left.
      */
-    private boolean mayRelieve(int host, int slowHost) {
-        boolean isStalled = scheduler.tick - answerTicks[slowHost] >= STALL_TICKS;
+    private boolean mayRelieve(int host) {
+        boolean isStalled = recentFailureCount > MAX_FAILURES_PER_SUCCESS * recentSuccessCount;
         HostLoad maxLoad = isStalled || host == preferredHost ? HostLoad.BACKLOGGED : HostLoad.NORMAL;
         return hosts[host].getState() == HostState.SERVING
                 && hosts[host].getLoad().compareTo(maxLoad) <= 0;
@@ -264,8 +264,10 @@ final class Repeater {
     /** Takes the result of {@code host} for the tag that it was given. */
     void handleResult(int host, long id, Result result) {
         Request request = requests.findRequest(id);
-        if (isConclusive(result) || result.reason == Reason.OVERLOADED) {
-            answerTicks[host] = scheduler.tick;
+        if (host == preferredHost && isConclusive(result)) {
+            recentSuccessCount++;
+        } else if (host == preferredHost && request != null && getAgeTicks(request) < OVERDUE_TICKS) {
+            recentFailureCount++;
         }
         if (request != null) {
             request.pendingMask &= ~(1 << host);
@@ -365,7 +367,7 @@ final class Repeater {
         switchScore = Math.max(0, Math.min(SWITCH_SCORE, switchScore + change));
         if (change > 0
                 && switchScore == SWITCH_SCORE
-                && mayRelieve(host, preferredHost)
+                && mayRelieve(host)
                 && budget.takeSwitch(scheduler.tick)) {
             switchHost(host);
         }
@@ -444,6 +446,7 @@ final class Repeater {
     void advanceTick() {
         for (Request request; (request = recentRequests.pollRequest(scheduler.tick - OVERDUE_TICKS)) != null; ) {
             overdueRequests.addRequest(request);
+            recentFailureCount += request.firstHost == preferredHost ? 1 : 0;
             isCongested = true;
             repeatRequest(request);
         }
@@ -456,6 +459,8 @@ final class Repeater {
                 completeRequest(request, request.heldHost, request.heldResult);
             }
         }
+        recentFailureCount /= 2;
+        recentSuccessCount /= 2;
         if (remainingGraceTicks > 0 && --remainingGraceTicks == 0) {
             endLostVerdicts();
         }

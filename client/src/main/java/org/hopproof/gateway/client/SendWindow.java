@@ -21,6 +21,9 @@ final class SendWindow {
     private static final double MAX_SPAN = 1.2;
     private static final double SPAN_STEP = 0.05;
 
+    /** A deferred route is late already, so it gets under 1% of a host that has no time for all new ones. */
+    private static final int SERVED_PER_TRICKLE = 128;
+
     private static final int QUIET_TICKS = 20;
 
     private final FloodDetector detector;
@@ -30,6 +33,7 @@ final class SendWindow {
     private int refusedCount;
 
     private int previousServedCount;
+    private int trickleCount;
     private double span = MIN_SPAN;
     private boolean isLimited;
     private boolean isInRun;
@@ -75,6 +79,7 @@ final class SendWindow {
             previousServedCount = tick - periodTick == 1 ? servedCount : 0;
             span = refusedCount > 0 ? MIN_SPAN : Math.min(MAX_SPAN, span + SPAN_STEP);
             periodTick = tick;
+            trickleCount = 1 + previousServedCount / SERVED_PER_TRICKLE;
             servedCount = 0;
             refusedCount = 0;
         }
@@ -85,16 +90,24 @@ final class SendWindow {
         advanceTo(tick);
         int window = detector.getBaseWindow() + (int) (span * Math.max(previousServedCount, servedCount));
         isInRun = window - refusedCount - pendingCount >= (isInRun ? 1 : getRunLength(window));
-        lastFullTick = isInRun ? lastFullTick : tick;
+        if (!isInRun) {
+            lastFullTick = tick;
+            detector.recordShortage();
+        }
         return isInRun;
     }
 
     /** Returns how many deferred routes may be sent. They get only the base window, and so leave the node's queue short. The limit stays in force. */
-    int countSpareRoutes(int tick) {
+    int takeSpareCount(int tick) {
         advanceTo(tick);
         lastFullTick = tick;
         int window = detector.getBaseWindow();
         int count = window - refusedCount - pendingCount;
+        if (detector.isShort()) {
+            count = trickleCount;
+            trickleCount = 0;
+            return count;
+        }
         return count >= getRunLength(window) ? count : 0;
     }
 

@@ -222,7 +222,7 @@ public final class StreamClient {
     /** Returns whether no route is left. No request waits for their results, which therefore count as changes. */
     private boolean sendDeferredRoutes(StreamSession session) {
         DeferredRoutes routes = Objects.requireNonNull(session.deferredRoutes);
-        int spareCount = session.window.countSpareRoutes(tick);
+        int spareCount = session.window.takeSpareCount(tick);
         routes.sendRoutes(
                 findRefusal(session) == null ? spareCount : 0,
                 (routeId, update) -> sendDeferredRoute(session, routeId, update));
@@ -462,6 +462,9 @@ public final class StreamClient {
         private void handleHeartbeat(int flags) {
             isServing = (flags & Frames.SERVING_FLAG) != 0;
             load = HostLoad.decodeFlags(flags);
+            if (load == HostLoad.REFUSING) {
+                floodDetector.recordShortage();
+            }
         }
 
         private void handleStaleMark(ByteBuf body) {

@@ -195,10 +195,10 @@ class RepeaterTest implements FailoverListener {
     void overloadedStandbyGetsNothingFromAHostThatAnswers(HostLoad load, boolean isRefusing) {
         startHosts(2);
         hosts.get(1).load = load;
-        hosts.get(0).reason = isRefusing ? Reason.OVERLOADED : Reason.NONE;
-        for (int step = 0; step < 300; step++) {
-            hosts.get(0).delayMillis = Math.min(80, 5 * step);
-            runFor(10, 10);
+        for (int step = 0; step < 3_000; step++) {
+            hosts.get(0).delayMillis = Math.min(60, step / 4);
+            hosts.get(0).reason = isRefusing && step > 100 && step % 3 > 0 ? Reason.OVERLOADED : Reason.NONE;
+            runFor(1, 10);
         }
 
         assertThat(hosts.get(1).requestCount).isZero();
@@ -247,6 +247,20 @@ class RepeaterTest implements FailoverListener {
         runFor(3_000, 0);
 
         assertThat(missCount).isZero();
+    }
+
+    @Test
+    void backloggedStandbyReplacesACutOffHostThatStillAnswersFromItsCache() {
+        startHosts(2);
+        hosts.get(1).load = HostLoad.BACKLOGGED;
+        runFor(500, 10);
+        for (int step = 0; step < 600; step++) {
+            hosts.get(0).reason = step % 20 == 0 ? Reason.NONE : Reason.OVERLOADED;
+            runFor(1, 10);
+        }
+
+        assertThat(scheduler.switchCount).isEqualTo(1);
+        assertThat(missCount).isLessThan(lastAsn / 20);
     }
 
     @Test

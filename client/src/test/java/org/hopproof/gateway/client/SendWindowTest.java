@@ -111,6 +111,21 @@ class SendWindowTest {
         assertThat(deferredCount).isZero();
     }
 
+    /** The second session has left this host, or its reset has ended. */
+    @Test
+    void deferredRoutesWaitWhileAnotherSessionsNewOnesAreDeferred() {
+        openSessions(1, 1);
+        SendWindow idle = new SendWindow(detectors.get(0));
+        offerRoutes(3_000, 1_000, 1_000);
+        int tick = (int) (nowMillis / TICK_MILLIS);
+
+        assertThat(idle.takeSpareCount(tick)).isEqualTo(1);
+        assertThat(idle.takeSpareCount(tick)).isZero();
+
+        offerRoutes(10, 1_000, 1_000);
+        assertThat(idle.takeSpareCount((int) (nowMillis / TICK_MILLIS))).isGreaterThan(1_000);
+    }
+
     @Test
     void limitEndsAfterTheFlood() {
         openSessions(1, 1);
