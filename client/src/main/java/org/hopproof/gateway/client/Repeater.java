@@ -365,10 +365,7 @@ final class Repeater {
         boolean isPrompt = getAgeTicks(request) < OVERDUE_TICKS;
         int change = !isRepeated ? (isPrompt ? -1 : 0) : host != preferredHost ? WIN_SCORE : -WIN_SCORE;
         switchScore = Math.max(0, Math.min(SWITCH_SCORE, switchScore + change));
-        if (change > 0
-                && switchScore == SWITCH_SCORE
-                && mayRelieve(host)
-                && budget.takeSwitch(scheduler.tick)) {
+        if (change > 0 && switchScore == SWITCH_SCORE && mayRelieve(host) && budget.takeSwitch(scheduler.tick)) {
             switchHost(host);
         }
     }
