@@ -22,7 +22,7 @@ public final class Bench {
 
     /** Generates or reads a topology, starts a lab for it, runs the scenario and stops the lab. */
     public static BenchReport runInNewLab(BenchParameters parameters) throws IOException {
-        parameters.validate();
+        parameters.validate(1);
         Topology topology =
                 parameters.condition.createTopology(parameters.topologyFile, parameters.networkCount, parameters.seed);
         LabOptions options = new LabOptions();
@@ -69,7 +69,8 @@ public final class Bench {
             @Nullable WorkerSchedule schedule,
             Consumer<BenchReport> reportListener)
             throws IOException {
-        scenarios.forEach(BenchParameters::validate);
+        int generatorCount = schedule == null ? 1 : target.cluster().getHostCount();
+        scenarios.forEach(parameters -> parameters.validate(generatorCount));
         BenchContext context = new BenchContext(target, scenarios, schedule, reportListener);
         for (BenchParameters parameters : scenarios) {
             BenchRun run = new BenchRun(context, parameters, parameters.faults);

@@ -92,8 +92,11 @@ public final class BenchParameters {
         named.forEach(fault -> addFaults(fault.type(), selector.apply(fault.processName())));
     }
 
-    /** @throws BadInputException if a field is out of range */
-    void validate() {
+    /**
+     * @param generatorCount the load generators that share each phase
+     * @throws BadInputException if a field is out of range
+     */
+    void validate(int generatorCount) {
         checkRange("duration", durationSeconds, MAX_DURATION_SECONDS);
         checkRange("warm-up", warmUpSeconds, 60);
         checkRange("send-interval", sendIntervalMillis, 100);
@@ -108,7 +111,8 @@ public final class BenchParameters {
             if (rate < 1) {
                 throw new BadInputException("rate " + rate + " is not positive");
             }
-            if (scenario != Scenario.SINGLE_RESET && rate * getDurationSeconds() * loadFactor > UpdatePlan.MAX_SIZE) {
+            double updateCount = rate * getDurationSeconds() * loadFactor / generatorCount;
+            if (scenario != Scenario.SINGLE_RESET && updateCount > UpdatePlan.MAX_SIZE) {
                 throw new BadInputException("rate " + rate + " for " + getDurationSeconds() + " s exceeds the limit of "
                         + UpdatePlan.MAX_SIZE + " updates in one phase");
             }
