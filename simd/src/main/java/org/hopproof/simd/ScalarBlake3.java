@@ -27,13 +27,25 @@ public final class ScalarBlake3 {
         return schedule;
     }
 
-    /** Writes the little-endian words of {@code length} bytes, a multiple of 8, to {@code words}. */
+    /** Writes the little-endian words of {@code length} bytes, a multiple of 32, to {@code words}. */
     public static void readWords(byte[] bytes, int offset, int length, int[] words) {
         for (int index = 0; index < length / Long.BYTES; index++) {
             long pair = (long) LONG.get(bytes, offset + index * Long.BYTES);
             words[2 * index] = (int) pair;
             words[2 * index + 1] = (int) (pair >>> Integer.SIZE);
         }
+    }
+
+    /** Writes the 8 words of four pairs to {@code words}, from {@code index} on. It is fast for a constant {@code stride}. */
+    public static void writeWords(long first, long second, long third, long last, int[] words, int index, int stride) {
+        words[index + 7 * stride] = (int) (last >>> Integer.SIZE);
+        words[index] = (int) first;
+        words[index + stride] = (int) (first >>> Integer.SIZE);
+        words[index + 2 * stride] = (int) second;
+        words[index + 3 * stride] = (int) (second >>> Integer.SIZE);
+        words[index + 4 * stride] = (int) third;
+        words[index + 5 * stride] = (int) (third >>> Integer.SIZE);
+        words[index + 6 * stride] = (int) last;
     }
 
     /**

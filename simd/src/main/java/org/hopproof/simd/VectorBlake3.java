@@ -48,12 +48,15 @@ public final class VectorBlake3 {
         return indices;
     }
 
-    /** See {@link ScalarBlake3#readWords}. It is here because a constant stride lets the compiler remove the range checks. */
+    /** See {@link ScalarBlake3#readWords}. It is here because a constant stride lets the compiler merge the range checks. */
     public static void readWords(byte[] bytes, int offset, int length, int[] words, int lane) {
-        for (int index = 0; index < length / Long.BYTES; index++) {
-            long pair = (long) ScalarBlake3.LONG.get(bytes, offset + index * Long.BYTES);
-            words[lane + 2 * LANE_COUNT * index] = (int) pair;
-            words[lane + LANE_COUNT + 2 * LANE_COUNT * index] = (int) (pair >>> Integer.SIZE);
+        // Unrolled, so that the accesses of a hash share their range checks.
+        for (int start = offset, index = lane; start < offset + length; start += 32, index += HASH_LENGTH) {
+            long last = (long) ScalarBlake3.LONG.get(bytes, start + 24);
+            long first = (long) ScalarBlake3.LONG.get(bytes, start);
+            long second = (long) ScalarBlake3.LONG.get(bytes, start + 8);
+            long third = (long) ScalarBlake3.LONG.get(bytes, start + 16);
+            ScalarBlake3.writeWords(first, second, third, last, words, index, LANE_COUNT);
         }
     }
 
@@ -246,14 +249,6 @@ public final class VectorBlake3 {
         b1 = b1.lanewise(XOR, d1);
         b2 = b2.lanewise(XOR, d2);
         b3 = b3.lanewise(XOR, d3);
-        c0 = c0.lanewise(XOR, IntVector.fromArray(SPECIES, state, 0 * LANE_COUNT));
-        c1 = c1.lanewise(XOR, IntVector.fromArray(SPECIES, state, 1 * LANE_COUNT));
-        c2 = c2.lanewise(XOR, IntVector.fromArray(SPECIES, state, 2 * LANE_COUNT));
-        c3 = c3.lanewise(XOR, IntVector.fromArray(SPECIES, state, 3 * LANE_COUNT));
-        d0 = d0.lanewise(XOR, IntVector.fromArray(SPECIES, state, 4 * LANE_COUNT));
-        d1 = d1.lanewise(XOR, IntVector.fromArray(SPECIES, state, 5 * LANE_COUNT));
-        d2 = d2.lanewise(XOR, IntVector.fromArray(SPECIES, state, 6 * LANE_COUNT));
-        d3 = d3.lanewise(XOR, IntVector.fromArray(SPECIES, state, 7 * LANE_COUNT));
         if (a0.getClass() != CLASS
                 || a1.getClass() != CLASS
                 || a2.getClass() != CLASS
@@ -261,15 +256,7 @@ public final class VectorBlake3 {
                 || b0.getClass() != CLASS
                 || b1.getClass() != CLASS
                 || b2.getClass() != CLASS
-                || b3.getClass() != CLASS
-                || c0.getClass() != CLASS
-                || c1.getClass() != CLASS
-                || c2.getClass() != CLASS
-                || c3.getClass() != CLASS
-                || d0.getClass() != CLASS
-                || d1.getClass() != CLASS
-                || d2.getClass() != CLASS
-                || d3.getClass() != CLASS) {
+                || b3.getClass() != CLASS) {
             throw WRONG_CLASS;
         }
         a0.intoArray(output, 0 * LANE_COUNT);
@@ -280,6 +267,26 @@ public final class VectorBlake3 {
         b1.intoArray(output, 5 * LANE_COUNT);
         b2.intoArray(output, 6 * LANE_COUNT);
         b3.intoArray(output, 7 * LANE_COUNT);
+        // After a store the compiler loads the state again. Otherwise it would keep 8 registers for it, and spill
+        // others.
+        c0 = c0.lanewise(XOR, IntVector.fromArray(SPECIES, state, 0 * LANE_COUNT));
+        c1 = c1.lanewise(XOR, IntVector.fromArray(SPECIES, state, 1 * LANE_COUNT));
+        c2 = c2.lanewise(XOR, IntVector.fromArray(SPECIES, state, 2 * LANE_COUNT));
+        c3 = c3.lanewise(XOR, IntVector.fromArray(SPECIES, state, 3 * LANE_COUNT));
+        d0 = d0.lanewise(XOR, IntVector.fromArray(SPECIES, state, 4 * LANE_COUNT));
+        d1 = d1.lanewise(XOR, IntVector.fromArray(SPECIES, state, 5 * LANE_COUNT));
+        d2 = d2.lanewise(XOR, IntVector.fromArray(SPECIES, state, 6 * LANE_COUNT));
+        d3 = d3.lanewise(XOR, IntVector.fromArray(SPECIES, state, 7 * LANE_COUNT));
+        if (c0.getClass() != CLASS
+                || c1.getClass() != CLASS
+                || c2.getClass() != CLASS
+                || c3.getClass() != CLASS
+                || d0.getClass() != CLASS
+                || d1.getClass() != CLASS
+                || d2.getClass() != CLASS
+                || d3.getClass() != CLASS) {
+            throw WRONG_CLASS;
+        }
         c0.intoArray(output, 8 * LANE_COUNT);
         c1.intoArray(output, 9 * LANE_COUNT);
         c2.intoArray(output, 10 * LANE_COUNT);

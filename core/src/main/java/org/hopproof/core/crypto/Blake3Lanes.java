@@ -32,7 +32,10 @@ public final class Blake3Lanes {
     /** CHUNK_START, CHUNK_END and ROOT. */
     private static final int SINGLE_BLOCK_FLAGS = 1 | 2 | 8;
 
-    private static final int[] ZERO_PADS = new int[BLOCK_WORD_COUNT * VectorSupport.getLaneCount()];
+    /** An access with this constant in place of {@link #laneCount} takes a third of the instructions. */
+    private static final int VECTOR_LANE_COUNT = VectorSupport.getLaneCount();
+
+    private static final int[] ZERO_PADS = new int[BLOCK_WORD_COUNT * VECTOR_LANE_COUNT];
 
     private static final int KEYED_HASH = 16;
     private static final int DERIVE_KEY_CONTEXT = 32;
@@ -123,7 +126,23 @@ public final class Blake3Lanes {
 
     /** Sets 8 words from the 32 bytes at {@code offset}. */
     public void setMessageBytes(int lane, int firstWord, byte[] bytes, int offset) {
-        transposeHash(bytes, offset, message, firstWord * laneCount + lane);
+        setMessageLongs(
+                lane,
+                firstWord,
+                (long) LONG.get(bytes, offset),
+                (long) LONG.get(bytes, offset + Long.BYTES),
+                (long) LONG.get(bytes, offset + 2 * Long.BYTES),
+                (long) LONG.get(bytes, offset + 3 * Long.BYTES));
+    }
+
+    /** Sets 8 words. */
+    public void setMessageLongs(int lane, int firstWord, long first, long second, long third, long last) {
+        if (laneCount == 1) {
+            ScalarBlake3.writeWords(first, second, third, last, message, firstWord, 1);
+        } else {
+            ScalarBlake3.writeWords(
+                    first, second, third, last, message, firstWord * VECTOR_LANE_COUNT + lane, VECTOR_LANE_COUNT);
+        }
     }
 
     /** Sets the first {@code wordCount} words of every lane from {@code words}. */
@@ -133,10 +152,10 @@ public final class Blake3Lanes {
 
     /** Sets the words from {@code firstWord} on to zero in every lane. */
     public void clearMessages(int firstWord) {
-        Arrays.fill(message, firstWord * laneCount, message.length, 0);
+        System.arraycopy(ZERO_PADS, 0, message, firstWord * laneCount, message.length - firstWord * laneCount);
     }
 
-    /** Writes the words of {@code length} bytes, a multiple of 8, to {@code lane} of {@code words}. */
+    /** Writes the words of {@code length} bytes, a multiple of 32, to {@code lane} of {@code words}. */
     public void readWords(int lane, byte[] bytes, int offset, int length, int[] words) {
         if (laneCount == 1) {
             ScalarBlake3.readWords(bytes, offset, length, words);
@@ -181,8 +200,15 @@ public final class Blake3Lanes {
 
     /** Returns two words. */
     public long getOutputLong(int lane, int firstWord) {
-        int index = firstWord * laneCount + lane;
-        return Integer.toUnsignedLong(output[index]) | (long) output[index + laneCount] << Integer.SIZE;
+        return readOutputPair(firstWord * laneCount + lane, laneCount);
+    }
+
+    /** Returns whether the first 8 output words are the four pairs. */
+    public boolean matchesOutput(int lane, long first, long second, long third, long last) {
+        return (laneCount == 1
+                        ? compareOutput(0, 1, first, second, third, last)
+                        : compareOutput(lane, VECTOR_LANE_COUNT, first, second, third, last))
+                == 0;
     }
 
     /** Copies the first {@code wordCount} output words of every lane to {@code words}. */
@@ -203,12 +229,15 @@ public final class Blake3Lanes {
         LONG.set(bytes, next, (long) LONG.get(bytes, next) ^ getOutputLong(lane, firstWord + 2));
     }
 
-    /** Unrolled, because the compiler unrolls no loop, and a short one costs more than its body. */
-    private void transposeHash(byte[] bytes, int offset, int[] words, int index) {
-        writeWordPair((long) LONG.get(bytes, offset), words, index);
-        writeWordPair((long) LONG.get(bytes, offset + Long.BYTES), words, index + 2 * laneCount);
-        writeWordPair((long) LONG.get(bytes, offset + 2 * Long.BYTES), words, index + 4 * laneCount);
-        writeWordPair((long) LONG.get(bytes, offset + 3 * Long.BYTES), words, index + 6 * laneCount);
+    private long readOutputPair(int index, int stride) {
+        return Integer.toUnsignedLong(output[index]) | (long) output[index + stride] << Integer.SIZE;
+    }
+
+    private long compareOutput(int lane, int stride, long first, long second, long third, long last) {
+        return (readOutputPair(lane + 6 * stride, stride) ^ last)
+                | (readOutputPair(lane, stride) ^ first)
+                | (readOutputPair(lane + 2 * stride, stride) ^ second)
+                | (readOutputPair(lane + 4 * stride, stride) ^ third);
     }
 
     private void writeWordPair(long pair, int[] words, int index) {

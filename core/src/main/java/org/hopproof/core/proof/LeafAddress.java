@@ -124,17 +124,11 @@ public final class LeafAddress {
 
     /** Sets 8 message words of {@code lane} to the root. */
     public void loadRoot(Blake3Lanes lanes, int lane, int firstWord) {
-        lanes.setMessageLong(lane, firstWord, root0);
-        lanes.setMessageLong(lane, firstWord + 2, root1);
-        lanes.setMessageLong(lane, firstWord + 4, root2);
-        lanes.setMessageLong(lane, firstWord + 6, root3);
+        lanes.setMessageLongs(lane, firstWord, root0, root1, root2, root3);
     }
 
     /** Returns whether the hash of {@code lane} is the root. */
     boolean matchesRoot(Blake3Lanes lanes, int lane) {
-        return lanes.getOutputLong(lane, 0) == root0
-                && lanes.getOutputLong(lane, 2) == root1
-                && lanes.getOutputLong(lane, 4) == root2
-                && lanes.getOutputLong(lane, 6) == root3;
+        return lanes.matchesOutput(lane, root0, root1, root2, root3);
     }
 }

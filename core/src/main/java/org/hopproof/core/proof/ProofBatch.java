@@ -122,12 +122,19 @@ public final class ProofBatch {
         lanes.clearMessages(TreeHashes.LEAF_WORD_COUNT);
         for (int lane = 0; lane < groupSize; lane++) {
             Entry entry = entries[sortedIndices[first + lane]];
+            byte[] secret = entry.bytes;
             int secretOffset = entry.offset + Proofs.SECRET_OFFSET;
             if (Proofs.hasPeerKey(entry.bytes, entry.offset)) {
-                TreeHashes.setSecret(lanes, lane, peerLocks.computeLock(entry.address, entry.bytes, secretOffset), 0);
-            } else {
-                TreeHashes.setSecret(lanes, lane, entry.bytes, secretOffset);
+                secret = peerLocks.computeLock(entry.address, entry.bytes, secretOffset);
+                secretOffset = 0;
             }
+            TreeHashes.setLeaf(
+                    lanes,
+                    lane,
+                    secret,
+                    secretOffset,
+                    entry.address.subject,
+                    entry.bytes[entry.offset] & Proofs.PROVIDER);
             TreeHashes.setAddress(lanes, lane, entry.address);
             lanes.readWords(
                     lane,
@@ -135,8 +142,6 @@ public final class ProofBatch {
                     entry.offset + Proofs.SIBLINGS_OFFSET,
                     entry.depth * Blake3Lanes.HASH_LENGTH,
                     siblings);
-            lanes.setMessageWord(lane, TreeHashes.SUBJECT_WORD, entry.address.subject);
-            lanes.setMessageWord(lane, TreeHashes.PROVIDER_WORD, entry.bytes[entry.offset] & Proofs.PROVIDER);
         }
         lanes.compress();
     }

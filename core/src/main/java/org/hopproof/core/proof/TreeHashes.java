@@ -59,6 +59,17 @@ final class TreeHashes {
         setPosition(lanes, lane, address.position);
     }
 
+    /** Sets the first 8 words of a leaf's message. Its secret is the 16 bytes at {@code offset}. */
+    static void setLeaf(Blake3Lanes lanes, int lane, byte[] bytes, int offset, int subject, int providerBit) {
+        lanes.setMessageLongs(
+                lane,
+                0,
+                (long) Blake3Lanes.LONG.get(bytes, offset),
+                (long) Blake3Lanes.LONG.get(bytes, offset + Long.BYTES),
+                (long) providerBit << Integer.SIZE | Integer.toUnsignedLong(subject),
+                0);
+    }
+
     /** Sets the first words of the message from the 16 bytes at {@code offset}. */
     static void setSecret(Blake3Lanes lanes, int lane, byte[] bytes, int offset) {
         lanes.setMessageLong(lane, 0, (long) Blake3Lanes.LONG.get(bytes, offset));

@@ -158,10 +158,10 @@ final class KeyStreamBatch {
     }
 
     private static void setInput(Blake3Lanes lanes, int lane, Entry entry) {
-        lanes.setMessageLong(lane, 0, entry.firstHalf);
-        lanes.setMessageLong(lane, 2, entry.secondHalf);
-        lanes.setMessageWord(lane, 4, entry.address.getNetwork());
-        lanes.setMessageWord(lane, 5, entry.address.getSubject());
+        long networks =
+                (long) entry.address.getSubject() << Integer.SIZE | Integer.toUnsignedLong(entry.address.getNetwork());
+        // The root replaces the last pair.
+        lanes.setMessageLongs(lane, 0, entry.firstHalf, entry.secondHalf, networks, 0);
         entry.address.loadRoot(lanes, lane, ROOT_WORD);
         lanes.setMessageWord(lane, KIND_WORD, entry.kind);
     }
