@@ -128,6 +128,27 @@ class UpdateBatchTest extends SimulationTestBase {
     }
 
     @Test
+    void pathSeesAnAnswerThatAnotherEventLoopGotAfterItsBatchWasRead() {
+        Router otherLoop = new Router(verifier.createClient("other"), 1);
+        otherLoop.verifyUpdate(createSealedPath(WEST, ORIGIN));
+        List<String> results = new ArrayList<>();
+        VerifierSession session = verifier.openSession((id, result) -> {
+            results.add(id + " " + result.verdict);
+            if (id == 0) {
+                otherLoop.verifyUpdate(createSealedPath(EAST, STUB));
+            }
+        });
+
+        session.beginBatch(federation.getMonotonicNanos());
+        session.announce(0, createSealedPath(WEST, ORIGIN));
+        session.announce(1, createSealedPath(EAST, STUB));
+        session.endBatch();
+
+        assertThat(results).containsExactly("0 VALID", "1 VALID");
+        assertThat(federation.relay.lookupCount).isEqualTo(2);
+    }
+
+    @Test
     void storedResultEndsWithANewEpoch() {
         router.announceRoute(0, createSealedPath(PEERING_PATH));
 

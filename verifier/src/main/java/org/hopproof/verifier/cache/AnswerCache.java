@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * the old one sees older facts. The table has what a verdict needs; what only a question needs is in LinkDetails.
  */
 /**
- * One network's verified answers, shared by its event loops. The prefetches, {@link #readHops}, {@link #findAnsweredIndex}, {@link #findWord}
+ * One network's verified answers, shared by its event loops. The prefetches, {@link #readHops}, {@link #readWords}, {@link #findWord}
  * and {@link #getOutcomeCount} are thread-safe. Every other method needs the {@link CacheLock}.
  *
  * <p>An {@code end} is the position of one end's {@link LinkEnd} word, and {@code end ^ 1} is that of the other end. It
@@ -105,6 +105,11 @@ public final class AnswerCache {
         return (long) Math.min(asn, otherAsn) << 32 | Integer.toUnsignedLong(Math.max(asn, otherAsn));
     }
 
+    /** Returns the key of {@code link}, which has one ASN in each half. */
+    public static long getKey(long link) {
+        return getKey((int) (link >> 32), (int) link);
+    }
+
     /** Returns the {@link LinkEnd} word of {@code prover} on its link to {@code subject}, or 0. */
     public long findWord(int prover, int subject) {
         long[] entries = table;
@@ -129,18 +134,25 @@ public final class AnswerCache {
         return (int) sum;
     }
 
-    /** Returns the directory index of an end of the link with {@code key} that has an answer of any epoch, or -1. */
-    public int findAnsweredIndex(long key, int hash) {
+    /**
+     * Writes the words of a range of {@code links} to {@code words}, those of the sender and the receiver at twice the link's
+     * index. Both are 0 for a link that is absent. {@code hashes} has the values of {@link #hashKey}.
+     */
+    public void readWords(long[] links, int[] hashes, int start, int end, long[] words) {
         long[] entries = table;
-        int entry = findEntry(entries, key, hash);
-        if (entry < 0) {
-            return -1;
+        for (int index = start; index < end; index++) {
+            long key = getKey(links[index]);
+            int entry = findEntry(entries, key, hashes[index]);
+            long senderWord = 0;
+            long receiverWord = 0;
+            if (entry >= 0) {
+                int senderEnd = getEnd(entry, (int) (links[index] >> 32), (int) links[index]);
+                senderWord = (long) WORDS.getOpaque(entries, senderEnd);
+                receiverWord = (long) WORDS.getOpaque(entries, senderEnd ^ 1);
+            }
+            words[2 * index] = senderWord;
+            words[2 * index + 1] = receiverWord;
         }
-        long firstWord = (long) WORDS.getOpaque(entries, entry + ENDS);
-        long secondWord = (long) WORDS.getOpaque(entries, entry + ENDS + 1);
-        // No branch, because either end is as likely to have answered.
-        long word = firstWord ^ ((firstWord ^ secondWord) & (LinkEnd.getAnswerCode(firstWord) - 1) >> 31);
-        return LinkEnd.getIndex(word) | (LinkEnd.getAnswerCode(word) - 1) >> 31;
     }
 
     /**
@@ -150,8 +162,7 @@ public final class AnswerCache {
     public void readHops(int[] asns, int offset, int hopCount, Directory directory, Result result) {
         long[] entries = table;
         int[] currentEpochs = directory.getEpochs();
-        byte[] codes = result.hopCodes;
-        int[] epochs = result.epochs;
+
         int[] resultAsns = result.asns;
         int sender = asns[offset];
         resultAsns[0] = sender;
@@ -166,10 +177,7 @@ public final class AnswerCache {
                 senderWord = (long) WORDS.getOpaque(entries, end);
                 receiverWord = (long) WORDS.getOpaque(entries, end ^ 1);
             }
-            epochs[2 * hop + 1] = LinkEnd.getEpoch(receiverWord);
-            epochs[2 * hop] = LinkEnd.getEpoch(senderWord);
-            codes[hop] = HopCodes.getCode(LinkEnd.getCurrentAnswerCode(senderWord, currentEpochs)
-                    | LinkEnd.getCurrentAnswerCode(receiverWord, currentEpochs) << 2);
+            LinkEnd.setHop(result, hop, senderWord, receiverWord, currentEpochs);
             sender = receiver;
         }
     }

@@ -2,6 +2,7 @@ package org.hopproof.verifier.cache;
 
 import org.hopproof.core.verdict.Answer;
 import org.hopproof.core.verdict.Reason;
+import org.hopproof.core.verdict.Result;
 import org.hopproof.log.directory.Directory;
 
 /**
@@ -50,6 +51,14 @@ public final class LinkEnd {
         int epoch = getEpoch(word);
         // Another event loop may have written the word from a larger directory.
         return answer != 0 && index < currentEpochs.length && currentEpochs[index] == epoch ? answer : 0;
+    }
+
+    /** Sets the code and the epochs of {@code hop} to the answers in the words of its ends, where they are of a current epoch. */
+    public static void setHop(Result result, int hop, long senderWord, long receiverWord, int[] currentEpochs) {
+        result.epochs[2 * hop + 1] = getEpoch(receiverWord);
+        result.epochs[2 * hop] = getEpoch(senderWord);
+        result.hopCodes[hop] = HopCodes.getCode(getCurrentAnswerCode(senderWord, currentEpochs)
+                | getCurrentAnswerCode(receiverWord, currentEpochs) << 2);
     }
 
     /** Returns the ordinal of the answer, of whichever epoch. */

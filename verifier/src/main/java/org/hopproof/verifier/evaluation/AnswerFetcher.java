@@ -41,8 +41,6 @@ final class AnswerFetcher {
     /** A new epoch starts no wait this soon after the last, or a network that keeps committing would never be asked. */
     private static final int BUNDLE_WAIT_INTERVAL_MILLIS = 3_000;
 
-    private static final int NO_HOP = -1;
-
     /** After a fetch: the epoch in which the prover's own leaf answers not_provider for a subject without a leaf, or 0. */
     int exclusionEpoch;
 
@@ -64,11 +62,6 @@ final class AnswerFetcher {
     private final LongArrayList candidates = new LongArrayList();
     private final NormalizedPath loopedPath = new NormalizedPath();
 
-    /** The tokens of the hop {@link #tokenHop}. */
-    private final long[] halves = new long[PathStore.HALVES_PER_HOP];
-
-    private int tokenHop;
-
     AnswerFetcher(int loopIndex, LogReader log, PathEvaluator evaluator, QuestionDispatcher dispatcher) {
         this.loopIndex = loopIndex;
         this.log = log;
@@ -76,28 +69,22 @@ final class AnswerFetcher {
         this.dispatcher = dispatcher;
     }
 
-    /** Precedes the calls for another path. */
-    void beginPath() {
-        tokenHop = NO_HOP;
-    }
-
     /**
      * The usual case of {@link #fetchAnswer}, in one pass: looks up an end of a link that the cache lacks. Returns false, and
      * changes nothing, if anything else is to be done. The evaluation may wait.
      */
     boolean lookUpNewLink(Evaluation evaluation, PathSource source, int endIndex) {
-        loadHalves(evaluation, source, endIndex >> 1);
-        int side = endIndex & 1;
-        long firstHalf = halves[2 * side];
-        long secondHalf = halves[2 * side + 1];
+        long firstHalf = source.store.getTokenHalf(evaluation.pathId, endIndex, 0);
+        long secondHalf = source.store.getTokenHalf(evaluation.pathId, endIndex, 1);
+        long subjectHalf = source.store.getTokenHalf(evaluation.pathId, endIndex ^ 1, 0);
         if (firstHalf <= 0 || secondHalf <= 0 || evaluation.getEndFlags(endIndex) != 0 || dispatcher.isFull()) {
             return false;
         }
         Directory directory = log.getDirectory();
         int prover = evaluator.getEndAsn(endIndex);
         int subject = evaluator.getEndAsn(endIndex ^ 1);
-        int proverIndex = directory.findIndex(prover);
-        int subjectIndex = directory.findIndex(subject);
+        int proverIndex = evaluator.findEndIndex(endIndex);
+        int subjectIndex = evaluator.findEndIndex(endIndex ^ 1);
         if ((proverIndex | subjectIndex) < 0
                 || !directory.hasLeaf(proverIndex, subjectIndex)
                 || !isSubjectAllowed(endIndex)) {
@@ -105,8 +92,7 @@ final class AnswerFetcher {
         }
         Querier querier = source.querier;
         int end = querier.getCache()
-                .addLinkWithLookup(
-                        prover, proverIndex, subject, subjectIndex, firstHalf, halves[2 - 2 * side], secondHalf);
+                .addLinkWithLookup(prover, proverIndex, subject, subjectIndex, firstHalf, subjectHalf, secondHalf);
         if (end == AnswerCache.NO_END) {
             return false;
         }
@@ -119,15 +105,7 @@ final class AnswerFetcher {
 
     /** See {@link PathStore#getTokenHalf}. */
     long getTokenHalf(Evaluation evaluation, int endIndex, int half) {
-        if (endIndex >> 1 != tokenHop) {
-            loadHalves(evaluation, evaluation.getOwner(), endIndex >> 1);
-        }
-        return halves[2 * (endIndex & 1) + half];
-    }
-
-    private void loadHalves(Evaluation evaluation, PathSource source, int hop) {
-        tokenHop = hop;
-        source.store.loadTokenHalves(evaluation.pathId, hop, halves);
+        return evaluation.getOwner().store.getTokenHalf(evaluation.pathId, endIndex, half);
     }
 
     /** See {@link NormalizedPath#isSubjectAllowed}, which restricts only a network that the path repeats. */

@@ -48,17 +48,20 @@ final class PathEvaluator {
     boolean hasMutualTransitInGap;
 
     private final LogReader log;
+    private final LinkBatch links;
     private final Supplier<AspaRecords> aspaSupplier;
+    private int firstLink;
     private int roleOrdinal;
     private int relationOrdinal;
 
-    PathEvaluator(LogReader log, Supplier<AspaRecords> aspaSupplier) {
+    PathEvaluator(LogReader log, LinkBatch links, Supplier<AspaRecords> aspaSupplier) {
+        this.links = links;
         this.log = log;
         this.aspaSupplier = aspaSupplier;
     }
 
     /** Like {@link #readPath}, for the path of {@code evaluation}. */
-    boolean readEvaluation(Evaluation evaluation, PathSource source) {
+    boolean readEvaluation(Evaluation evaluation, PathSource source, int batchLink) {
         PathStore store = source.store;
         int pathId = evaluation.pathId;
         boolean isFinal = readPath(
@@ -66,7 +69,8 @@ final class PathEvaluator {
                 store.getPage(pathId),
                 PathStore.getAsnsOffset(pathId),
                 store.getLength(pathId),
-                store.getRole(pathId));
+                store.getRole(pathId),
+                batchLink);
         evaluation.clearFindings();
         evaluation.isRetryable = isUnproven;
         return isFinal;
@@ -75,9 +79,12 @@ final class PathEvaluator {
     /**
      * Reads the path of {@code length} ASNs at {@code offset}. Returns true when {@link #result} is final, and false when
      * answers in the gap may change it.
+     *
+     * @param batchLink the path's first link in the {@link LinkBatch}, or {@link LinkBatch#NO_LINK} to read the cache
      */
-    boolean readPath(PathSource source, int[] asns, int offset, int length, Role role) {
+    boolean readPath(PathSource source, int[] asns, int offset, int length, Role role, int batchLink) {
         hopCount = length - 1;
+        firstLink = batchLink;
         roleOrdinal = role.ordinal();
         result.reset(role == Role.OBSERVER ? hopCount : length);
         OwnPolicy.Snapshot own = source.readView(log);
@@ -86,7 +93,11 @@ final class PathEvaluator {
             setUnproven(source, asns, offset, log.isUsable() ? Reason.NO_COMMITMENT : Reason.STALE_LOG);
             return true;
         }
-        source.querier.getCache().readHops(asns, offset, hopCount, log.getDirectory(), result);
+        if (batchLink == LinkBatch.NO_LINK) {
+            source.querier.getCache().readHops(asns, offset, hopCount, log.getDirectory(), result);
+        } else {
+            links.readHops(batchLink, hopCount, log.getDirectory(), result);
+        }
         Relation relation = own == null || role == Role.OBSERVER ? Relation.NONE : readOwnHop(source, own, role);
         relationOrdinal = relation.ordinal();
         isDownstream = !VerdictRules.selectsUpstream(role, relation);
@@ -103,6 +114,13 @@ final class PathEvaluator {
     /** Returns the network at the end with {@code endIndex}. Its subject is the one at {@code endIndex ^ 1}. */
     int getEndAsn(int endIndex) {
         return result.asns[(endIndex + 1) >> 1];
+    }
+
+    /** Returns the directory index of {@link #getEndAsn}, or -1. Another event loop may have found it in a larger directory. */
+    int findEndIndex(int endIndex) {
+        return firstLink == LinkBatch.NO_LINK
+                ? log.getDirectory().findIndex(getEndAsn(endIndex))
+                : links.getIndex(2 * firstLink + endIndex);
     }
 
     /**

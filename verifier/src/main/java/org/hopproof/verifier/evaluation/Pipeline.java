@@ -80,7 +80,7 @@ public final class Pipeline implements Waiters {
     private final PathEvaluator evaluator;
     private final QuestionPlanner planner;
     private final int[] batch = new int[BATCH_SIZE];
-    private final PathPrefetcher prefetcher = new PathPrefetcher(evaluations);
+    private final LinkBatch links = new LinkBatch(evaluations);
 
     /** Each is a waiter, the epoch of its answer or 0, and the outcome. */
     private final LongArrayList messages = new LongArrayList();
@@ -104,7 +104,7 @@ public final class Pipeline implements Waiters {
         dispatcher = new QuestionDispatcher(log, sources, this);
         scheduler =
                 new StepScheduler(sources.eventLoop(), log, evaluations, dispatcher, this::runStages, maxWaitingBytes);
-        evaluator = new PathEvaluator(log, aspaSupplier);
+        evaluator = new PathEvaluator(log, links, aspaSupplier);
         planner = new QuestionPlanner(evaluator, new AnswerFetcher(loopIndex, log, evaluator, dispatcher), dispatcher);
     }
 
@@ -124,7 +124,9 @@ public final class Pipeline implements Waiters {
     /** Returns the reused result of the scratch path if the cache decides it, and otherwise null. */
     public @Nullable Result readScratchPath(PathSource source) {
         NormalizedPath path = scratchPath;
-        return evaluator.readPath(source, path.asns, 0, path.length, path.getRole()) ? evaluator.result : null;
+        return evaluator.readPath(source, path.asns, 0, path.length, path.getRole(), LinkBatch.NO_LINK)
+                ? evaluator.result
+                : null;
     }
 
     /**
@@ -198,7 +200,7 @@ public final class Pipeline implements Waiters {
         try {
             wakePaths();
             for (int count = scheduler.pollBatch(batch); count > 0; count = scheduler.pollBatch(batch)) {
-                int missingCount = prefetcher.prefetchPaths(batch, count, log.getDirectory());
+                int missingCount = links.readLinks(batch, count, log.getDirectory());
                 prefetchSum += dispatcher.prefetchFreeQuestions(missingCount);
                 stepPaths(count);
                 dispatcher.sendLookups();
@@ -278,7 +280,7 @@ public final class Pipeline implements Waiters {
             for (int index = 0; index < count; index++) {
                 Evaluation evaluation = evaluations.getSlot(batch[index]);
                 PathSource source = evaluation.getOwner();
-                if (stepPath(evaluation, source, lock)) {
+                if (stepPath(evaluation, source, index, lock)) {
                     lock.close();
                     deliverResult(evaluation, source);
                 }
@@ -287,12 +289,12 @@ public final class Pipeline implements Waiters {
     }
 
     /** Returns true when the evaluator has the path's result, and false when the path waits. */
-    private boolean stepPath(Evaluation evaluation, PathSource source, CacheLock lock) {
+    private boolean stepPath(Evaluation evaluation, PathSource source, int pathIndex, CacheLock lock) {
         try {
             AnswerCache cache = source.querier.getCache();
             int outcomeCount = cache.getOutcomeCount();
             evaluation.setFlags(Evaluation.CITED, false);
-            if (evaluator.readEvaluation(evaluation, source)) {
+            if (evaluator.readEvaluation(evaluation, source, links.findFirstLink(pathIndex, outcomeCount))) {
                 return true;
             }
             if (scheduler.refuseEvaluation(evaluation)) {
@@ -305,7 +307,8 @@ public final class Pipeline implements Waiters {
             cache.recordUse(log.getNowMillis());
             lock.lockCache(cache);
             // Another event loop may have written an answer since the first read, and no outcome would wake its waiter.
-            return (cache.getOutcomeCount() != outcomeCount && evaluator.readEvaluation(evaluation, source))
+            return (cache.getOutcomeCount() != outcomeCount
+                            && evaluator.readEvaluation(evaluation, source, LinkBatch.NO_LINK))
                     || planPath(evaluation, source, lock);
         } catch (RuntimeException | OutOfMemoryError e) {
             return decideFailure(evaluation, e);

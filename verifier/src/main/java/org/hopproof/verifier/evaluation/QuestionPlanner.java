@@ -72,7 +72,7 @@ final class QuestionPlanner {
         if (missingCause != Reason.NONE) {
             missingCause = Reason.NONE;
         }
-        fetcher.beginPath();
+
         int gapStart = evaluator.gapStart;
         int gapEnd = evaluator.gapEnd;
         boolean trustsGuess = mayWait && !evaluation.hasFlag(Evaluation.HEDGED);

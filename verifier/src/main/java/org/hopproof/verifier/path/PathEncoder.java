@@ -11,7 +11,18 @@ import org.hopproof.core.path.Update;
  * every candidate for a first half is kept, and once only, however often the path repeats its network. Not thread-safe.
  */
 public final class PathEncoder {
-    private static final int POSITION_HASH_BITS = 8;
+    private static final int POSITION_HASH_BITS = 9;
+
+    /** Such a path has a bit of a {@code long} for each of its token halves. */
+    private static final int MAX_PLAIN_LENGTH = 16;
+
+    private static final long REPEATED_HALF = -1;
+
+    /** The distance of a token's half from the first one that its network exports, or 64 for another community. */
+    private static final byte[] HALVES_BY_MARKER = listHalvesByMarker();
+
+    private static final long STAMP_STEP = 1L << 40;
+    private static final long MAX_STAMP = 1L << 62;
     private static final int FOUND_TOKEN = 1;
     private static final int FOUND_AMBIGUOUS = 2;
 
@@ -25,6 +36,10 @@ public final class PathEncoder {
     /** By position, the previous one with the same hash, plus 1. */
     private final int[] previousPositions = new int[NormalizedPath.MAX_LENGTH];
 
+    /** By a hash of an ASN: the stamp of the last path with that hash, the ASN (32 bits), and the index of its first exported half (8). */
+    private final long[] plainEntries = new long[1 << POSITION_HASH_BITS];
+
+    private long lastStamp;
     private int size;
 
     /** Returns a secret hash of the role, the ASNs and the tokens, in any order, of {@code update}. It parses no token. */
@@ -47,33 +62,89 @@ public final class PathEncoder {
         return size;
     }
 
-    /**
-     * Encodes {@code path} with the tokens of {@code update}, from which it was loaded. A record of a usual size lists them
-     * unparsed, since most hops are never asked. A longer list would be searched too often.
-     */
+    /** Encodes {@code path} with the tokens of {@code update}, from which it was loaded. */
     public void encodePath(NormalizedPath path, Update update) {
-        int length = path.length;
-        int offset = PathStore.getTokensOffset(length);
-        int endOffset = 3 * update.communityCount;
-        if (offset + endOffset > PathStore.MAX_USUAL_SIZE
-                || (update.communityCount > 0 && !hasFirstAndLastToken(update))) {
-            encodeParsedPath(path, update);
-            return;
+        if (path.length > MAX_PLAIN_LENGTH || !encodePlainPath(path, update)) {
+            encodeAnyPath(path, update);
         }
+    }
+
+    /**
+     * The usual case of {@link #encodeAnyPath}, at half of its instructions. Returns false if two networks share a hash, or a
+     * half has several candidates.
+     */
+    private boolean encodePlainPath(NormalizedPath path, Update update) {
+        int length = path.length;
         int[] target = record;
-        System.arraycopy(path.asns, 0, target, PathStore.ASNS, length);
-        System.arraycopy(update.communities, 0, target, offset, endOffset);
-        size = offset + endOffset;
-        target[PathStore.SHAPE] = update.communityCount << 16 | path.getRole().ordinal() << 8 | length;
+        long[] entries = plainEntries;
+        long stamp = advanceStamp();
+        for (int position = 0; position < length; position++) {
+            int asn = path.asns[position];
+            target[PathStore.ASNS + position] = asn;
+            if (entries[hashAsn(asn)] >= stamp) {
+                return false;
+            }
+            entries[hashAsn(asn)] =
+                    stamp | Integer.toUnsignedLong(asn) << 8 | (long) PathStore.HALVES_PER_HOP * position;
+        }
+        int tokensOffset = PathStore.getTokensOffset(length);
+        int halfCount = PathStore.HALVES_PER_HOP * (length - 1);
+        long foundHalves = storeHalves(update, stamp, halfCount, tokensOffset);
+        if (foundHalves == REPEATED_HALF) {
+            return false;
+        }
+        long absentHalves = foundHalves == 0 ? 0 : ((1L << halfCount) - 1) & ~foundHalves;
+        for (; absentHalves != 0; absentHalves &= absentHalves - 1) {
+            PathStore.writeLong(target, tokensOffset + 2 * Long.numberOfTrailingZeros(absentHalves), 0);
+        }
+        int hopSize = foundHalves == 0 ? 0 : SharedTokens.HOP_SIZE;
+        setShape(hopSize << 12 | path.getRole().ordinal() << 8 | length);
+        return true;
     }
 
-    /** Other communities would only waste memory in a list. Those of a route that starts and ends with a token are few. */
-    private static boolean hasFirstAndLastToken(Update update) {
-        return (getKind(update.communities, 0) | getKind(update.communities, 3 * update.communityCount - 3)) >>> 2 == 0;
+    /** Returns a bit for each half that it has stored, or {@link #REPEATED_HALF}. */
+    private long storeHalves(Update update, long stamp, int halfCount, int tokensOffset) {
+        int[] communities = update.communities;
+        long[] entries = plainEntries;
+        int[] target = record;
+        long foundHalves = 0;
+        long repeatedHalves = 0;
+        for (int offset = 0, endOffset = 3 * update.communityCount; offset < endOffset; offset += 3) {
+            int network = communities[offset];
+            int high = communities[offset + 1];
+            long half = (entries[hashAsn(network)] ^ (stamp | Integer.toUnsignedLong(network) << 8))
+                    + HALVES_BY_MARKER[LinkTokens.getMarker(high)];
+            if (half >= 0 && half < halfCount) {
+                repeatedHalves |= foundHalves & 1L << half;
+                foundHalves |= 1L << half;
+                target[tokensOffset + 2 * (int) half + 1] = communities[offset + 2];
+                target[tokensOffset + 2 * (int) half] = high & (int) (LinkTokens.TOKEN_MASK >> 32);
+            }
+        }
+        return repeatedHalves == 0 ? foundHalves : REPEATED_HALF;
     }
 
-    /** Like {@link #encodePath}, in the form that {@link #shareTokens} needs. */
-    public void encodeParsedPath(NormalizedPath path, Update update) {
+    private static byte[] listHalvesByMarker() {
+        byte[] halves = new byte[256];
+        Arrays.fill(halves, (byte) Long.SIZE);
+        halves[LinkTokens.IMPORT_MARKER] = -2;
+        halves[LinkTokens.IMPORT_SECOND_MARKER] = -1;
+        halves[LinkTokens.EXPORT_MARKER] = 0;
+        halves[LinkTokens.EXPORT_SECOND_MARKER] = 1;
+        return halves;
+    }
+
+    /** Returns a stamp above those of all {@link #plainEntries}. */
+    private long advanceStamp() {
+        lastStamp += STAMP_STEP;
+        if (lastStamp >= MAX_STAMP) {
+            Arrays.fill(plainEntries, 0);
+            lastStamp = STAMP_STEP;
+        }
+        return lastStamp;
+    }
+
+    private void encodeAnyPath(NormalizedPath path, Update update) {
         int length = path.length;
         int[] asns = path.asns;
         int tokensOffset = PathStore.getTokensOffset(length);
@@ -125,7 +196,7 @@ public final class PathEncoder {
     }
 
     /** Returns 0 to 3 for a token: bit 0 is set if the sender of its hop attached it, and bit 1 for a second half. */
-    static int getKind(int[] communities, int offset) {
+    private static int getKind(int[] communities, int offset) {
         return LinkTokens.getMarker(communities[offset + 1]) - LinkTokens.IMPORT_MARKER;
     }
 

@@ -15,14 +15,9 @@ import org.jspecify.annotations.Nullable;
  * Paths with their link tokens, as variable-length records in pages, so that growth copies nothing. A path's id is the
  * sum of the sizes of the records before it. An {@code endIndex} is as in {@link NormalizedPath}. Not thread-safe.
  *
- * <p>A record is the header, the ASNs, a citation word for each ASN, the tokens of each hop, and a list of communities. It
- * has one of three forms:
- *
- * <ul>
- *   <li><i>Listed:</i> only the list, with the communities as they were received. A hop's tokens are parsed when it is asked.
- *   <li><i>Parsed:</i> the four token halves of each hop. If one is ambiguous, the list has the first halves.
- *   <li><i>Shared:</i> an id of {@link SharedTokens} for each hop.
- * </ul>
+ * <p>A record is the header, the ASNs, a citation word for each ASN, the tokens of each hop, and a list of communities. A
+ * hop has its four token halves, or an id of {@link SharedTokens}, or nothing if the path has no token. The list is empty unless
+ * a half is ambiguous, and then has the first halves.
  */
 public class PathStore {
     /** The id of the first record. */
@@ -46,8 +41,8 @@ public class PathStore {
     static final int ASNS = SHAPE + 1;
     static final int SHARED_HOP_SIZE = 1;
 
-    /** The size of a listed path of 9 ASNs with all of its tokens, and above that of a parsed one of 13. */
-    static final int MAX_USUAL_SIZE = 132;
+    /** Above the size of a path of 13 ASNs with its own tokens. */
+    private static final int MAX_USUAL_SIZE = 132;
 
     /** A citation word has the network's epoch, above the code of the hop that it sends. */
     private static final int EPOCH_SHIFT = 8;
@@ -206,45 +201,16 @@ public class PathStore {
 
     /** Returns the only candidate for {@code half} (0 or 1) of an end's token, 0 for none, or {@link #AMBIGUOUS}. */
     public final long getTokenHalf(int id, int endIndex, int half) {
-        long[] halves = new long[HALVES_PER_HOP];
-        loadTokenHalves(id, endIndex >> 1, halves);
-        return halves[2 * (endIndex & 1) + half];
-    }
-
-    /** Sets {@link #HALVES_PER_HOP} elements of {@code halves} to the {@link #getTokenHalf} of both ends of {@code hop}. */
-    public final void loadTokenHalves(int id, int hop, long[] halves) {
         int[] page = getPage(id);
         int shape = page[getOffset(id) + SHAPE];
-        int hopSize = getHopSize(shape);
-        int offset = getOffset(id) + getTokensOffset(shape & 0xFF) + hopSize * hop;
-        if (hopSize == 0) {
-            int senderOffset = getOffset(id) + ASNS + hop;
-            parseHalves(page, offset, shape >>> 16, page[senderOffset], page[senderOffset + 1], halves);
-            return;
+        int offset = getOffset(id) + getTokensOffset(shape & 0xFF);
+        if (getHopSize(shape) == SharedTokens.HOP_SIZE) {
+            return readLong(page, offset + getHalfOffset(endIndex, half));
         }
-        for (int index = 0; index < HALVES_PER_HOP; index++) {
-            halves[index] = hopSize == SharedTokens.HOP_SIZE
-                    ? readLong(page, offset + 2 * index)
-                    : Objects.requireNonNull(sharedTokens).getHalf(page[offset], 2 * index);
-        }
-    }
-
-    private static void parseHalves(int[] page, int start, int count, int sender, int receiver, long[] halves) {
-        halves[0] = 0;
-        halves[1] = 0;
-        halves[2] = 0;
-        halves[3] = 0;
-        for (int offset = start, end = start + 3 * count; offset < end; offset += 3) {
-            int network = page[offset];
-            if (network == sender || network == receiver) {
-                int kind = PathEncoder.getKind(page, offset);
-                if ((kind & 1) == (network == sender ? 1 : 0) && kind >>> 2 == 0) {
-                    int index = 2 * (~kind & 1) + (kind >> 1);
-                    halves[index] =
-                            addCandidate(halves[index], LinkTokens.getToken(page[offset + 1], page[offset + 2]));
-                }
-            }
-        }
+        return getHopSize(shape) == 0
+                ? 0
+                : Objects.requireNonNull(sharedTokens)
+                        .getHalf(page[offset + (endIndex >> 1)], getHalfOffset(endIndex & 1, half));
     }
 
     /** Returns what {@code half} becomes with a further candidate, which may be 0 for none. */

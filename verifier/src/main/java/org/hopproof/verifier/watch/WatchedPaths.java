@@ -129,11 +129,7 @@ final class WatchedPaths extends PathStore {
     int addPath(QueuedUpdate update, PathEncoder encoder, boolean isMemoryExhausted) {
         long key = update.key;
         boolean sharesTokens = sharedTokens.acceptsPath(update.path.getHopCount(), isMemoryExhausted);
-        if (sharesTokens) {
-            encoder.encodeParsedPath(update.path, update.attributes);
-        } else {
-            encoder.encodePath(update.path, update.attributes);
-        }
+        encoder.encodePath(update.path, update.attributes);
         int size = sharesTokens ? encoder.getSharedSize() : encoder.getSize();
         int id = freeIds.isEmpty() ? NO_PATH : freeIds.get(size);
         if (isMemoryExhausted && id == NO_PATH && !hasCapacity(size)) {

@@ -43,6 +43,23 @@ public class PathStoreTest {
     }
 
     @Test
+    void pathHasNoTokenOfTheOneBeforeIt() {
+        Update tagged = Update.of(Role.PEER, 3, 2, 1);
+        for (int marker = LinkTokens.IMPORT_MARKER; marker <= LinkTokens.EXPORT_SECOND_MARKER; marker++) {
+            attachToken(tagged, 2, marker, 7);
+        }
+        appendUpdate(tagged, 0);
+        Update update = Update.of(Role.PEER, 3, 4, 1);
+        attachToken(update, 2, LinkTokens.EXPORT_MARKER, 8);
+        attachToken(update, 1, LinkTokens.EXPORT_MARKER, 9);
+
+        int id = appendUpdate(update, 0);
+
+        assertThat(IntStream.range(0, 8).mapToLong(half -> store.getTokenHalf(id, half / 2, half % 2)))
+                .containsExactly(9L, 0L, 0L, 0L, 0L, 0L, 0L, 0L);
+    }
+
+    @Test
     void keepsTheLastTokenOfTheLongestPathWithTheMostCommunities() {
         Update update = Update.of(Role.PEER, 200, 666);
         while (update.pathLength < NormalizedPath.MAX_LENGTH) {
