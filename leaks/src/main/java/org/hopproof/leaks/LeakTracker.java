@@ -104,6 +104,13 @@ public final class LeakTracker implements AutoCloseable {
     private volatile @Nullable ReportExchange reports;
     private @Nullable IncidentStore store;
     private boolean isSliceScheduled;
+
+    /** Created in advance, because linking a lambda in the first large leak would discard the compiled {@link #applyChanges}. */
+    private final Runnable nextSliceTask = () -> {
+        isSliceScheduled = false;
+        TaskGuard.guardTask(this::applyChanges).run();
+    };
+
     private volatile long startedIncidentCount;
     private volatile @Nullable String historyError;
 
@@ -272,10 +279,7 @@ public final class LeakTracker implements AutoCloseable {
         events.notifySubscribers();
         if (count == MAX_SLICE_CHANGE_COUNT && !isSliceScheduled && !executor.isShutdown()) {
             isSliceScheduled = true;
-            executor.execute(() -> {
-                isSliceScheduled = false;
-                TaskGuard.guardTask(this::applyChanges).run();
-            });
+            executor.execute(nextSliceTask);
         }
     }
 

@@ -22,9 +22,12 @@ public final class RequestQueue {
         }
     }
 
+    /** Of the same class as a request. With Netty's empty buffer, a new link would discard the compiled code that sends replies. */
+    private static final ByteBuf NO_REQUEST = Unpooled.wrappedBuffer(new byte[1]).clear();
+
     private final FairQueue frames;
     private final Handler handler;
-    private ByteBuf current = Unpooled.EMPTY_BUFFER;
+    private ByteBuf current = NO_REQUEST;
 
     public RequestQueue(QueueBudget budget, Handler handler) {
         frames = new FairQueue(budget);
@@ -52,7 +55,7 @@ public final class RequestQueue {
     }
 
     public void clear() {
-        current = Unpooled.EMPTY_BUFFER;
+        current = NO_REQUEST;
         frames.clear();
     }
 }

@@ -1,0 +1,70 @@
+# What a host compiles in its first reset
+
+## Problem
+
+A reset near capacity collapsed if it was a host's first traffic ([compiler-options.md](compiler-options.md)), and hosts on 500 machines compiled during their first overload ([time-table-repeats.md](time-table-repeats.md)).
+
+**I expected discarded hot methods, and planned to split them. The verifier's code was hardly ever discarded.** A flight recording of `jdk.Compilation` and `jdk.Deoptimization` showed something else.
+In its first 3 s a host gave about 350 methods to C2, 1.4 MB of code. Nearly all of them run once for a session, a leak or a status report: `ServerSession.close`, `Incident.createReport`, `PrefixText.format`, Jackson, the linking of lambdas.
+
+- Hosts of 8 cores or more had all thresholds at a fifth, so 1,000 calls were enough. A reset has thousands of sessions and leaks.
+- Without branch profiles, and with the JVM's large inlining limits, such a method becomes 30 to 110 kB. It takes 0.1 s or more to compile, and will never save that.
+- HotSpot raises its thresholds while its queue is long. The warm-up thus left methods just past them, which the next call sent to the compiler.
+- Four hosts have 20 C2 threads, which took the cores from event loops that had no time to spare.
+
+## Changes
+
+| Change | Reason |
+|---|---|
+| Every node has the thresholds and queue options of a small one ([fixed-warm-up.md](fixed-warm-up.md)): 20,000 calls, and 10,000 in the verifier, the transport and the core | Only code that runs for each update or pass reaches them |
+| The warm-up overloads its host: 20,000 or 60,000 new routes, while each event loop stalls six times for 50 ms | A spike alone never overloaded compiled code. Stalls do so at any speed, and cost no CPU time. Queues, refusals, timeouts and retries now run before readiness |
+| The private host has stream loops if the real one has | The hand-over between threads was first run by real traffic |
+| The warm-up writes Netty's empty buffer | TLS writes it under congestion. Its class discarded `AbstractChannelHandlerContext.write` three times in a row, and the flush path with it |
+| `Prefix` has its own `equals` | A record's generated method keeps a branch profile whatever the options say. Its trap discarded 100 kB of the leak index on each host |
+| A relay's queue of requests starts with a buffer of the requests' class; the leak tracker links its lambda at the start | Each discarded one large method |
+| A relay's warm-up counts its time from the first message | On a busy machine its keys and listeners took all 4 s, and it forwarded nothing |
+
+## Result
+
+`bench mass-reset --networks 20000 --seed 9137 --duration 3 --rate 2500000,2500000` on an idle VM of 32 EPYC cores, with a flight recording, one lab each. The virtual cores waited 0.4 to 2.0 s, and no verdict was wrong.
+Compilation is the sum of the four hosts until the next phase. The last three changes above but the relay's timer came later.
+
+| | Lab's start, s | First phase: in time, % | C2's methods, kB, s | Second phase: in time, % | Hosts' µs a question |
+|---|---|---|---|---|---|
+| f5af96fc | 48 | 72.3 | 822, 3,159, 18.7 | 81.4 | 7.69, 7.19 |
+| **These changes** | 33 | **98.7** | 285, 658, 3.1 | **100** | 6.41, 6.29 |
+| With Java 17's own `InlineFrequencyCount` | 35 | 98.9 | 241, 690, 3.4 | 100 | 6.55, 6.53 |
+| With branch profiles and no traps | 33 | 98.4 | 227, 402, 1.7 | 100 | 6.51, 6.31 |
+| On Java 25 | 32 | 99.2 | 300, 981, 3.6 | 99.999 | 6.28, 6.04 |
+
+The warm-up compiles 44 MB in place of 85, which is why the lab starts sooner. All misses of the new rows were in the first second.
+
+`benchmarks/compilations` counts methods and not time, so a busy machine changes it little, provided that the warm-up ends within its limit. Two hosts of 11 cores with 1,500 networks, on a machine with a load average of 50 to 160:
+
+| Compiled, discarded methods | Before readiness | 200,000/s | Again | 1,500,000/s, an overload |
+|---|---|---|---|---|
+| f5af96fc | 9,537, 1,194 | 708, 36 | 332, 9 | 225, 24 |
+| Higher thresholds, and the overload | 5,732, 236 | 118, 39 | 70, 2 | 100, 28 |
+
+With the empty buffer and `Prefix.equals` too, hosts with the options for 2 cores took 3 traps each in a first reset, and 3 in a heavier one. Hosts with live questions only took 8 and 5.
+
+### BGP and BMP
+
+The options had been suspected of costing BGP its throughput. They do not. `bench interfaces --networks 10000 --node-cores 2 --rate 500000`, 290,000 routes, four labs at once on 8 cores each of that VM, one run each:
+
+| Options | Ready after, s | BGP: p50, p99.9 ms | BMP, routes/s |
+|---|---|---|---|
+| Present | 9.9 | 141, 178 | 466,000 |
+| Branch profiles and no traps | 10.1 | 172, 204 | 453,000 |
+| Branch profiles, traps, unrolling and the JVM's `InlineFrequencyCount` | 11.3 | 170, 190 | 440,000 |
+| Present, on Java 25 | 10.1 | 95, 139 | 443,000 |
+
+## What failed
+
+- **An overload in the warm-up's second round.** Interpreted code spent the remaining rounds on the backlog. It now waits for 15,000 verdicts.
+- **Large results to congest TLS.** A hundred results with evidence did not make it write the empty buffer.
+
+## What remains
+
+- A warm-up that reaches its time limit on a starved machine leaves the rest to the first traffic. The node logs that.
+- `RequestLoop.runPass` is discarded once or twice for a new class of task, and Jackson's serializers for the first status report. Each is 10 to 20 kB.
