@@ -1,5 +1,7 @@
 # Uncommon traps without branch profiles
 
+[first-reset.md](first-reset.md) has since fixed the first reset, and compares these options again.
+
 ## Problem
 
 The daemons ran with `PerMethodTrapLimit=0`, so that the first timeout or overload would not discard their compiled code ([jit-warm-up.md](jit-warm-up.md)). That also

@@ -23,6 +23,7 @@ import org.hopproof.net.Address;
 import org.hopproof.net.Environment;
 import org.hopproof.net.Identity;
 import org.hopproof.net.Polling;
+import org.hopproof.node.Host;
 import org.hopproof.prover.HostFiles;
 import org.hopproof.prover.store.Provisioning;
 import org.junit.jupiter.api.Test;
@@ -52,6 +53,30 @@ class WarmUpTest {
             // Answers are cached, so the count follows the federation's size, which depends on the number of cores.
             assertThat(federation.getDaemon().getHost().getStatistics().receivedQuestions())
                     .isGreaterThan(8L * WarmUpTopology.MEMBER_COUNT);
+        }
+    }
+
+    @Test
+    void loadContinuesAfterItHasOverloadedItsHost() throws Exception {
+        int updateCount = 6_000;
+        try (var federation = new PrivateFederation(WarmUpTopology.POLICIES, 0, Environment.SYSTEM)) {
+            federation.getDaemon().whenReady().join();
+            Host host = federation.getDaemon().getHost();
+            try (WarmUpLoad load = new WarmUpLoad(federation, new WarmUpTokens(federation))) {
+                load.setPattern(WarmUpLoad.Pattern.PAUSE);
+                int sentCount = 0;
+                while (host.getStatistics().verifier().reasons().getOrDefault("timeout", 0L) == 0) {
+                    load.overloadHost(updateCount);
+                    sentCount += updateCount;
+                    Thread.sleep(1_000);
+                }
+                load.setPattern(WarmUpLoad.Pattern.MIXED_BURSTS);
+                // An update without a result would keep the load's window closed, and the count below this.
+                while (load.getDecidedCount() <= sentCount + 1_000) {
+                    Thread.sleep(10);
+                }
+                assertThat(host.getStatistics().verifier().watchedRoutes()).isGreaterThan(updateCount / 2);
+            }
         }
     }
 

@@ -23,7 +23,8 @@ public final class RequestQueue {
     }
 
     /** Of the same class as a request. With Netty's empty buffer, a new link would discard the compiled code that sends replies. */
-    private static final ByteBuf NO_REQUEST = Unpooled.wrappedBuffer(new byte[1]).clear();
+    private static final ByteBuf NO_REQUEST =
+            Unpooled.wrappedBuffer(new byte[1]).clear();
 
     private final FairQueue frames;
     private final Handler handler;
