@@ -341,10 +341,9 @@ final class Phase {
                         0,
                         run.parameters.expectsSealedAnswers() ? MAX_PROVER_SHARE : Double.MAX_VALUE));
         for (RouteTracker tracker : trackers) {
+            boolean isUndecidable = tracker.traffic.name().startsWith(StrippedRoutes.UNDECIDABLE_PREFIX);
             shares.merge(
-                    tracker.traffic.name().startsWith(StrippedRoutes.UNDECIDABLE_PREFIX)
-                            ? "leaks_proven_on_undecidable_routes"
-                            : "leaks_proven",
+                    isUndecidable ? "leaks_proven_on_undecidable_routes" : "leaks_proven",
                     tracker.countProvenLeaks(
                             hasShareGoals && condition == LoadCondition.STRIPPED ? Traffic.NORMAL_PASSING_SHARE : 0),
                     Share::merge);
@@ -355,10 +354,17 @@ final class Phase {
                                     ? Traffic.NORMAL_PASSING_SHARE
                                     : 0),
                     Share::merge);
-            if (condition == LoadCondition.LIVE_ONLY && run.parameters.spansContinents && requiresColdVerifiers) {
+            if (condition != LoadCondition.DEFAULT
+                    && run.parameters.spansContinents
+                    && requiresColdVerifiers
+                    && !isUndecidable) {
                 shares.merge(
                         "in_time_at_the_physical_limit",
-                        DistanceLimit.computeShare(tracker.traffic, run.topology, roundTripMillis),
+                        DistanceLimit.computeShare(
+                                tracker.traffic,
+                                run.topology,
+                                roundTripMillis,
+                                condition.isSealing() ? run.linkTokens : LinkTokenSource.NONE),
                         Share::merge);
             }
         }

@@ -14,8 +14,10 @@ import org.hopproof.core.verdict.HopType;
 import org.hopproof.core.verdict.Reason;
 import org.hopproof.core.verdict.Result;
 import org.hopproof.core.verdict.Verdict;
+import org.hopproof.lab.cluster.LinkToken;
 import org.hopproof.lab.topology.Topology;
 import org.hopproof.lab.topology.UpdatePlan;
+import org.hopproof.lab.workload.LinkTokenSource;
 import org.hopproof.lab.workload.ResultInspector;
 import org.hopproof.lab.workload.Workload.Operation;
 import org.junit.jupiter.api.Test;
@@ -111,10 +113,22 @@ class CheckersTest {
         assertThat(tracker.countTimelyDecisions(1).count()).isEqualTo(expectedCount);
     }
 
-    /** The route is repeated each 100 ms. Only AS1 must be asked, and only once. */
+    /** The route is repeated each 100 ms. Only AS1 must be asked, only once, and only if its token is removed. */
     @ParameterizedTest
-    @CsvSource({"199, 10", "200, 9", "320, 8"})
-    void distanceLimitCountsTheRoutesWhoseCustomersAnswerInTime(int roundTripMillis, long expectedCount) {
+    @CsvSource({"199, true, 10", "200, true, 9", "320, true, 8", "320, false, 10"})
+    void distanceLimitCountsTheRoutesWhoseCustomersAnswerInTime(
+            int roundTripMillis, boolean isStripped, long expectedCount) {
+        LinkTokenSource tokens = new LinkTokenSource() {
+            @Override
+            public LinkToken findLinkToken(int asn, int neighborAsn) {
+                return new LinkToken(1, 2);
+            }
+
+            @Override
+            public boolean removesCommunities(int asn) {
+                return isStripped;
+            }
+        };
         UpdatePlan plan = new UpdatePlan(
                 TOPOLOGY,
                 IntStream.generate(() -> 2).limit(10).toArray(),
@@ -124,7 +138,8 @@ class CheckersTest {
         Share share = DistanceLimit.computeShare(
                 Traffic.of("test", plan, Operation.ANNOUNCE, 1),
                 TOPOLOGY,
-                (verifier, asn) -> asn == 1 ? roundTripMillis : 10_000);
+                (verifier, asn) -> asn == 1 ? roundTripMillis : 10_000,
+                tokens);
 
         assertThat(share).isEqualTo(new Share(expectedCount, 10, 0, 1));
     }
