@@ -15,6 +15,8 @@ import org.hopproof.core.policy.Relation;
 import org.hopproof.core.proof.Proofs;
 import org.hopproof.core.proof.ShapeRanking;
 import org.hopproof.core.proof.TreeShape;
+import org.hopproof.formats.input.InputRecord;
+import org.hopproof.formats.input.UpdateReader;
 import org.hopproof.lab.topology.InternetTable;
 import org.hopproof.lab.topology.RoutePlanner;
 import org.hopproof.lab.topology.Topology;
@@ -24,7 +26,8 @@ import org.hopproof.lab.topology.UpdatePlan;
 /**
  * Prints the mean length of a full table's sealed answers under several shapes. The shapes come from the tables of five
  * random networks or from the as-rel file, and the lengths from the tables of other networks. A table needs the customer's
- * answer about each provider link, and both answers about a peering. Arguments: an as-rel file and a seed.
+ * answer about each provider link, and both answers about a peering. Arguments: an as-rel file, a seed, and any
+ * route tables, each of which gives a further shape.
  */
 public final class ProofSizeBenchmark {
     private static final int TRAINING_TABLE_COUNT = 5;
@@ -40,10 +43,12 @@ public final class ProofSizeBenchmark {
 
     public static void main(String[] arguments) throws IOException {
         long seed = Long.parseLong(arguments[1]);
-        new ProofSizeBenchmark(TopologyFiles.readAsRel(Path.of(arguments[0])), seed).printSizes(new Random(seed));
+        List<Path> tableFiles = Arrays.stream(arguments).skip(2).map(Path::of).toList();
+        new ProofSizeBenchmark(TopologyFiles.readAsRel(Path.of(arguments[0])), seed)
+                .printSizes(new Random(seed), tableFiles);
     }
 
-    private void printSizes(Random random) {
+    private void printSizes(Random random, List<Path> tableFiles) throws IOException {
         int[] verifiers = random.ints(0, topology.getSize())
                 .filter(index -> topology.getPolicy(index).providers().length > 0)
                 .distinct()
@@ -69,6 +74,21 @@ public final class ProofSizeBenchmark {
             IntStream.of(policy.providers()).forEach(provider -> linkRanking.addProviderLink(provider, policy.asn()));
         }
         printSize("as-rel links", linkRanking, tables);
+        for (Path file : tableFiles) {
+            printSize(file.toString(), rankTableFile(file), tables);
+        }
+    }
+
+    private static ShapeRanking rankTableFile(Path file) throws IOException {
+        ShapeRanking ranking = new ShapeRanking();
+        try (UpdateReader reader = UpdateReader.open(file)) {
+            for (InputRecord record = new InputRecord(); reader.readRecord(record); ) {
+                if (record.error == null && !record.update.hasAsSet) {
+                    ranking.addPath(record.update.path, record.update.pathLength);
+                }
+            }
+        }
+        return ranking;
     }
 
     private UpdatePlan planTable(int verifier) {
