@@ -11,7 +11,7 @@ Each miss was then listed by time, host, reason and uncited network, beside the 
 |---|---|---|---|
 | Empty disks | 99.897% | 75 `unreachable` within 90 ms, each after 2 to 36 ms, at three hosts | **A race in the product,** below |
 | The third pause | 99.785% | 491 late results within 0.5 s, 32 s into the pause, at the hosts of both running machines | A stall of the machine: the recorder's idle thread lost 138 and 123 ms at that moment |
-| After the restart of everything | 99.849% | 573 in the period's first 1.6 s, at nearly all hosts | 24 cold JVMs started beside the other schedules. The log had a leader only 10 s into the 15 s of recovery, and the recorder stalled three times |
+| After the restart of everything | 99.849% | 573 in the period's first 1.6 s, at nearly all hosts | 24 cold JVMs started beside the other schedules. The first host had synced only 10 s into the 15 s of recovery, and the recorder stalled three times |
 | `caches`: an orderly restart | 99.753% | 201 late results, 174 of them within 0.2 s, at the hosts of both other machines | A stall: the recorder lost 109 ms at that moment |
 
 **The race.** A host of AS64503 had restarted a second earlier, and wrote a new epoch. The misses ended when that write was acknowledged. The rest is from reading the code: other members could not reach the writer yet.
