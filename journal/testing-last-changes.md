@@ -33,9 +33,11 @@ Apart from the period after the restart of everything, no miss of a checked peri
 
 The new reads and one change of a setting for each network in 10 s add to the load of every schedule. No limit, time or seed has changed.
 
-**The check of reports found a bug in its first run:** 128 listed accusations had no cause. AS64506 had dropped its provider AS64503, and its session stated no role. A path from that neighbor was then a proven leak only if its earlier hops proved one, but the accusation read the
+**The check of reports found a bug in its first run:** 118 listed accusations had no cause. In one case, AS64506 had dropped its provider AS64503, and its session stated no role. A path from that neighbor was then a proven leak only if its earlier hops proved one, but the accusation read the
 verifier's own `not_provider` as a leak by the neighbor. So a network was accused of another's leak, and the report depended on other hops, which the threat model excludes. `657082a7` fixed it.
-That run, of `disks` at 1,000 updates/s, had no other violation in 213,726 results.
+That run, of `disks` at 1,000 updates/s, has no other violation in 213,726 results.
+
+**The check itself was wrong once.** It required an accusation from each neighbor with a permanent leak, but a network ignores those of a provider that it has dropped. The provider's own report was missing too: two of four customers got none after their budget was spent. Its question has no link token, which probably explains that.
 
 ## Are the changed tests as strict?
 
@@ -45,6 +47,9 @@ That run, of `disks` at 1,000 updates/s, had no other violation in 213,726 resul
 | `LoadDriverTest` | As strict, and it also moves a watched route. The standby must not serve before the failure, because a repetition may now rightly win there. That an idle, serving standby gets no requests is left to `RepeaterTest` |
 | `HeadReadSimulation` | As strict. All earlier syncs were periodic polls, which is the new flag's default, and a new test covers requested syncs |
 | `PollIntervalTest` | **Eased, because the product changed:** a loop that was 90% busy now needs 160 ms of idleness before it stops pausing, and needed 83 ms. It is no fault test |
+| `StandbyTest`, `ProverTest` | As strict: an exact new refusal, `BEHIND`, for an exact old one |
+| `RepeaterTest` | **Narrower, because the product changed.** An overloaded host now reports its load in the test. And a host that refuses everything now counts as cut off, so the test of one that only is overloaded refuses two thirds. A new test has the other case |
+| `SendWindowTest` | A session is limited from 20,000 refusals a second, and was from 40,000, so the load that must stay unlimited fell by a third. The floods have more shapes |
 | `HttpLeakTest` | As strict again. The route is decided from cached answers, so the verifier has never used its tokens. Both cases fail if the API does not attach them |
 
 **The one failure of `FaultScenariosTest` is unexplained.** Its output was not kept. The test passed on 2 shared cores in 128 s, and on one core beside a busy loop in 347 s, where its timeout is 400 s. So that timeout is a possible cause at a load of 220.
@@ -60,3 +65,14 @@ Three replicas, a relay, four networks, a standby and two BIRDs ran the archive 
 ## A hung disk
 
 The reproductions of a failed and of a hung data disk pass on real processes at `8278ae1e`: the host follows a block, both rotations, a policy change and its own removal.
+
+## The new code under faults
+
+| Run | Build | Result |
+|---|---|---|
+| `bench faults --standbys 1 --networks 1500 --rate 20000 --no-deadlines --no-warm-up --seed 9201` | `5079a5a7` | No violation in 7,587,914 results and 68 faults |
+| The default promise schedule at 2,000 updates/s, with the verifier's batched links | `7efce78c` | No safety violation in 949,251 results. Availability failed in 8 periods, at a load of up to 150 |
+| BIRD 2 in strict mode, whose routes now return from a second event loop | `7efce78c` | Converged in 8 of 8 rounds, within 3 s |
+
+Each round of the last run made 60,000 random changes to 20,000 prefixes and one to a policy, beside one fault: a paused router, a paused or killed host, route refreshes, or resets of either session. BIRD then had to hold exactly the routes that are no leaks,
+each with its own path and MED.

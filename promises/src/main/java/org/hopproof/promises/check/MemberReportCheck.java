@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * to 100 s, which is more than the period of an optional provider, so such a link counts as both present and dropped.
  */
 final class MemberReportCheck {
-    static final List<String> KINDS = List.of("accused", "customer", "neighbor", "origin");
+    private static final List<String> KINDS = List.of("accused", "customer", "neighbor", "origin");
 
     private record Delivery(int recipient, MemberReport report) {}
 
@@ -41,7 +41,7 @@ final class MemberReportCheck {
     }
 
     /** Returns the neighbors that leak a route to {@code verifier} under all policies. */
-    static List<Integer> listPermanentLeakers(int verifier) {
+    private static List<Integer> listPermanentLeakers(int verifier) {
         return Topology.listRoutes(verifier).stream()
                 .filter(path -> path.size() == 3 && createOracles(path).allMatch(Oracle::isLeakProven))
                 .map(path -> path.get(1))
@@ -107,8 +107,12 @@ final class MemberReportCheck {
         }
     }
 
+    /** A network ignores the accusations of a provider that it has dropped. */
     private void checkLastRead(Host host, @Nullable ReportRead read) {
-        for (int neighbor : Topology.getNetwork(host.asn()).getNeighbors()) {
+        Network network = Topology.getNetwork(host.asn());
+        Set<Integer> listedNeighbors = network.getNeighbors();
+        listedNeighbors.removeAll(network.optionalProviders());
+        for (int neighbor : listedNeighbors) {
             if (listPermanentLeakers(neighbor).contains(host.asn())
                     && (read == null
                             || read.reports().stream()
