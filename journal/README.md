@@ -19,6 +19,7 @@ the [manual](../docs/README.md) describes the present.
 - [commitment-format-2](commitment-format-2.md): A tiered BLAKE3 tree with 378-byte answers: the format, its kernels and candidates, and the steps to wire it in.
 - [public-threshold](public-threshold.md): No provider is exempt from the budget. The exemption let one member list providers, and proved no leak. It **supersedes** that part of budget-ledger and bug-public-provider-at-standby.
 - [member-reports](member-reports.md): Reports of leaks between members, why a verifier names itself only to its neighbor, and what keeps a report from testing a link.
+- [proofs-and-restarts-results](proofs-and-restarts-results.md): Each goal for proof sizes, restarts and lookup tokens, with its measurement.
 - [warm-restarts](warm-restarts.md): Saved links and mirror, lookup tokens, and the refresh after a restart.
 
 ## Provers and standbys
@@ -68,6 +69,7 @@ the [manual](../docs/README.md) describes the present.
 - [pacing](pacing.md): One rule for the poll interval, and why pacing caused none of three missed goals.
 - [live-questions](live-questions.md): A trace of where a live question waits, and the physical limit between continents.
 - [bytes-and-threads](bytes-and-threads.md): The cost of links, streams, the relay's lookup and the load generator; JVM options that failed.
+- [lookup-path](lookup-path.md): The profile of a lookup at host and relay, three small gains, and what remains.
 - [answer-index](answer-index.md): The relay's flat index, where bundles could lie, and why results stay inside TLS.
 - [relay-machines](relay-machines.md): What limits two relays on their own machines, and the fill of many.
 - [client-send-rate](client-send-rate.md): A flood of known paths, and the client's window.

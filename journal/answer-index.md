@@ -23,7 +23,7 @@ Batches overlapped each level, but every level still cost 40 to 100 ns.
 The later profile also has the [longer poll interval](pacing.md#8-ms-and-passes-of-3-ms) and other compiler options; its relay needed 1.0 µs a lookup. On 32 cores at 2,500,000 updates/s, with the index alone,
 the relays needed 1.09 to 1.30 µs in nine phases. Three runs of the build before it had 1.3 to 1.4 at 2,300,000/s, on another day.
 
-**The goal of 0.3 µs is missed: finding and copying take 0.42,** of which 0.33 is the answer's own cache and TLB misses.
+**The goal of 0.3 µs is missed: finding and copying take 0.42,** of which 0.33 is the answer's own cache and TLB misses. [lookup-path](lookup-path.md) later took 13% off that.
 
 ## Where the bodies are
 

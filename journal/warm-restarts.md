@@ -54,9 +54,8 @@ A throwaway program saved a cache of 124,000 links in a directory of 78,643 ASNs
 
 ## Left to do
 
-- No lab has measured verdicts during a save, only the lock's hold times above.
-- `bench restart` counts questions, not bytes, and counts neither the mirror's nor the refresh's.
+[proofs-and-restarts-results](proofs-and-restarts-results.md) has the later count in bytes, the verdicts during a save, and why links do not expire.
+
 - Links are refreshed in the background only after a restart. While a host runs, an unwatched link that needs a live answer waits for its next route.
-- A link stays in the file until the cache evicts it. The design would forget it after 30 days without a route.
 - A crash in a host's first 10 minutes leaves the previous file, or none.
 - No reviewer but the author has attacked the wiring of format 2 or the lookup tokens.
