@@ -1,11 +1,7 @@
 package org.hopproof.log.head;
 
 import com.google.protobuf.ByteString;
-import com.google.protobuf.CodedOutputStream;
-import com.google.protobuf.WireFormat;
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.Unpooled;
-import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.Objects;
 import javax.crypto.SecretKey;
@@ -31,8 +27,6 @@ public final class HeadResponder {
 
     /** The {@code delta_length} that tells a host to start from a snapshot. */
     static final int NEEDS_SNAPSHOT = -1;
-
-    private static final int PREFIX_BUFFER_LENGTH = 512;
 
     private final HeadCipher cipher = new HeadCipher();
     private final ReadKeys keys;
@@ -71,13 +65,7 @@ public final class HeadResponder {
             reply.addSealedReplies(answerRead(
                     read.getHost().toByteArray(), read.getSealedRequest().toByteArray()));
         }
-        ByteArrayOutputStream prefix = new ByteArrayOutputStream();
-        CodedOutputStream output = CodedOutputStream.newInstance(prefix, PREFIX_BUFFER_LENGTH);
-        reply.build().writeTo(output);
-        output.writeTag(HeadProto.HeadBatchReply.DELTAS_FIELD_NUMBER, WireFormat.WIRETYPE_LENGTH_DELIMITED);
-        output.writeUInt32NoTag(update.deltas().readableBytes());
-        output.flush();
-        return Unpooled.wrappedBuffer(Unpooled.wrappedBuffer(prefix.toByteArray()), update.deltas());
+        return Messages.encodeWithField(reply.build(), HeadProto.HeadBatchReply.DELTAS_FIELD_NUMBER, update.deltas());
     }
 
     /** One host's invalid request must not fail the batch. */

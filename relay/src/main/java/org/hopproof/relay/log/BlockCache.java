@@ -53,17 +53,21 @@ final class BlockCache {
         return end.height();
     }
 
-    /** The page starts later than {@code startHeight} if the cache does, and the host may have the blocks between. */
-    HeadProto.@Nullable BlockPage findPage(long startHeight, long endHeight) {
+    /**
+     * Returns an encoded {@code BlockPage} that shares the cache's array. Copies that wait for a congested link would outlive a collection,
+     * and grow the heap by all bytes sent. The page starts later than {@code startHeight} if the cache does, and the host may have the blocks between.
+     */
+    @Nullable
+    ByteBuf findPage(long startHeight, long endHeight) {
         long height = Math.max(startHeight, deltas.getFirstHeight());
         ByteBuf page = startHeight < height - RelayMethod.MAX_REPEATED_BLOCK_COUNT
                 ? null
                 : deltas.findPage(height, endHeight, RelayMethod.PAGE_LENGTH);
         return page == null
                 ? null
-                : HeadProto.BlockPage.newBuilder()
-                        .setStartHeight(height)
-                        .setDeltas(Messages.wrapBuffer(page))
-                        .build();
+                : Messages.encodeWithField(
+                        HeadProto.BlockPage.newBuilder().setStartHeight(height).build(),
+                        HeadProto.BlockPage.DELTAS_FIELD_NUMBER,
+                        page);
     }
 }

@@ -1,6 +1,8 @@
 package org.hopproof.relay.log;
 
 import com.google.protobuf.ByteString;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -92,7 +94,7 @@ public final class LogProxy {
     }
 
     /** {@code host} is the key that the caller has proven, and {@code grant} is from {@link #verifyGrant}. */
-    public CompletableFuture<byte[]> handleRequest(
+    public CompletableFuture<ByteBuf> handleRequest(
             Fingerprint host, @Nullable SessionGrant grant, RelayMethod method, byte[] payload) throws RpcException {
         int account = findAccount(host, grant);
         if (account < 0) {
@@ -110,22 +112,26 @@ public final class LogProxy {
                     method == RelayMethod.FETCH_KEY || method == RelayMethod.APPEND ? TOKENS_PER_SIGNATURE : 1);
         }
         return switch (method) {
-            case HELLO -> CompletableFuture.completedFuture(new byte[0]);
+            case HELLO -> CompletableFuture.completedFuture(Unpooled.EMPTY_BUFFER);
             case FETCH_KEY -> {
                 var request = Messages.parseMessage(HeadProto.KeyRequest.parser(), payload);
                 yield getQueue(request.getReplica())
-                        .fetchKey(request.getHostPublicKey().toByteArray());
+                        .fetchKey(request.getHostPublicKey().toByteArray())
+                        .thenApply(Unpooled::wrappedBuffer);
             }
             case READ_HEAD -> readHead(host, account, Messages.parseMessage(HeadProto.RelayedRead.parser(), payload));
             case APPEND -> {
                 var request = Messages.parseMessage(HeadProto.RelayedRead.parser(), payload);
                 yield appendsByReplica
                         .computeIfAbsent(findReplica(request.getReplica()), replica -> new AppendQueue(ports, replica))
-                        .addAppend(nameHost(host, request).toByteArray());
+                        .addAppend(nameHost(host, request).toByteArray())
+                        .thenApply(Unpooled::wrappedBuffer);
             }
             case READ_BLOCKS -> readBlocks(account, Messages.parseMessage(HeadProto.BlockRequest.parser(), payload));
             case READ_SNAPSHOT ->
-                snapshots.readChunk(account, Messages.parseMessage(HeadProto.SnapshotRequest.parser(), payload));
+                snapshots
+                        .readChunk(account, Messages.parseMessage(HeadProto.SnapshotRequest.parser(), payload))
+                        .thenApply(Unpooled::wrappedBuffer);
         };
     }
 
@@ -151,27 +157,28 @@ public final class LogProxy {
         throw new RpcException(RpcException.Code.NOT_FOUND, "it does not know the replica " + fingerprint);
     }
 
-    private CompletableFuture<byte[]> readHead(Fingerprint host, int account, HeadProto.RelayedRead request)
+    private CompletableFuture<ByteBuf> readHead(Fingerprint host, int account, HeadProto.RelayedRead request)
             throws RpcException {
         return getQueue(request.getReplica()).readHead(nameHost(host, request)).thenApply(reply -> {
-            HeadProto.RelayedReply.Builder relayed =
-                    HeadProto.RelayedReply.newBuilder().setSealedReply(reply.sealedReply());
-            HeadProto.BlockPage page = blocks.findPage(request.getBlockHeight(), reply.height());
-            if (page != null) {
-                hostLimits.takeTokens(account, page.getDeltas().size() / BYTES_PER_TOKEN);
-                relayed.setBlocks(page);
+            HeadProto.RelayedReply relayed = HeadProto.RelayedReply.newBuilder()
+                    .setSealedReply(reply.sealedReply())
+                    .build();
+            ByteBuf page = blocks.findPage(request.getBlockHeight(), reply.height());
+            if (page == null) {
+                return Unpooled.wrappedBuffer(relayed.toByteArray());
             }
-            return relayed.build().toByteArray();
+            hostLimits.takeTokens(account, page.readableBytes() / BYTES_PER_TOKEN);
+            return Messages.encodeWithField(relayed, HeadProto.RelayedReply.BLOCKS_FIELD_NUMBER, page);
         });
     }
 
-    private CompletableFuture<byte[]> readBlocks(int account, HeadProto.BlockRequest request) throws RpcException {
-        HeadProto.BlockPage page = blocks.findPage(request.getStartHeight(), request.getEndHeight());
+    private CompletableFuture<ByteBuf> readBlocks(int account, HeadProto.BlockRequest request) throws RpcException {
+        ByteBuf page = blocks.findPage(request.getStartHeight(), request.getEndHeight());
         if (page == null) {
             throw new RpcException(
                     RpcException.Code.NOT_FOUND, "it lacks the blocks after height " + request.getStartHeight());
         }
-        hostLimits.takeTokens(account, page.getDeltas().size() / BYTES_PER_TOKEN);
-        return CompletableFuture.completedFuture(page.toByteArray());
+        hostLimits.takeTokens(account, page.readableBytes() / BYTES_PER_TOKEN);
+        return CompletableFuture.completedFuture(page);
     }
 }

@@ -1,7 +1,6 @@
 package org.hopproof.relay.log;
 
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
 import java.io.IOException;
@@ -178,8 +177,8 @@ public final class LogServer implements AutoCloseable {
                         RpcException.Code.DENIED, "this host already has " + MAX_CONNECTIONS_PER_HOST + " connections");
             }
             return proxy.handleRequest(host, grant, method, payload).thenApply(response -> {
-                sentByteCount.add(response.length);
-                return Unpooled.wrappedBuffer(response);
+                sentByteCount.add(response.readableBytes());
+                return response;
             });
         }
 

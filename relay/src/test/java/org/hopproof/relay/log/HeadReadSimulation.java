@@ -1,5 +1,6 @@
 package org.hopproof.relay.log;
 
+import io.netty.buffer.ByteBufUtil;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -197,7 +198,8 @@ final class HeadReadSimulation {
             }
             Supplier<CompletableFuture<byte[]>> honest = () -> {
                 try {
-                    return proxy.handleRequest(host, grantsByHost.get(host), method, payload);
+                    return proxy.handleRequest(host, grantsByHost.get(host), method, payload)
+                            .thenApply(ByteBufUtil::getBytes);
                 } catch (RpcException e) {
                     return CompletableFuture.failedFuture(e);
                 }

@@ -134,9 +134,12 @@ public record FederationReport(
     }
 
     private void addTimeRows(List<String> lines) {
-        addRow(lines, "first sync, s: half/90%/last", figures -> formatSamples(figures, Sample.FIRST_SYNC, 0.9));
-        addRow(lines, "committed", figures -> formatSamples(figures, Sample.COMMITTED, 0.9));
-        addRow(lines, "ready", figures -> formatSamples(figures, Sample.READY, 0.9));
+        addRow(
+                lines,
+                "first sync, s: half/90%/last",
+                figures -> formatSamples(figures, Sample.FIRST_SYNC, 0.9, size.getLightCount()));
+        addRow(lines, "committed", figures -> formatSamples(figures, Sample.COMMITTED, 0.9, size.getLightCount()));
+        addRow(lines, "ready", figures -> formatSamples(figures, Sample.READY, 0.9, size.getLightCount()));
         addRow(lines, "complete nodes ready", figures -> formatSamples(figures, Sample.NODE_READY, 0.9));
         addRow(lines, "relays full", figures -> formatSamples(figures, Sample.RELAY_FULL, 0.9));
         addRow(lines, "change, s: half/99%/last", figures -> formatSamples(figures, Sample.CHANGE, 0.99));
@@ -230,10 +233,16 @@ public record FederationReport(
     }
 
     private static String formatSamples(Figures figures, Sample sample, double tailShare) {
+        return formatSamples(figures, sample, tailShare, 0);
+    }
+
+    /** The shares are of at least {@code expectedCount} samples, so that hosts which never finished count as the slowest. */
+    private static String formatSamples(Figures figures, Sample sample, double tailShare, int expectedCount) {
         List<Long> millis = figures.sortSamples(sample);
         return Stream.of(0.5, tailShare, 1.0)
                 .filter(share -> !millis.isEmpty())
-                .map(share -> formatSeconds(millis.get((int) Math.ceil(share * millis.size()) - 1)))
+                .map(share -> (int) Math.ceil(share * Math.max(expectedCount, millis.size())) - 1)
+                .map(index -> index < millis.size() ? formatSeconds(millis.get(index)) : "-")
                 .collect(Collectors.joining("/"));
     }
 

@@ -171,11 +171,14 @@ public final class LightHostWorker {
         switch (request.step) {
             case ADMIT -> admitNetworks();
             case START -> startHosts(request.seconds);
-            case STOP ->
+            case STOP -> {
                 mapInParallel(hosts.size(), index -> {
                     hosts.get(index).stop();
                     return index;
                 });
+                // A host that has joined after the start's timeout does not count in the next phase.
+                figures.takeFigures();
+            }
             case CHANGE -> offerChanges(request);
             case CHANGE_AND_LIST -> {
                 if (assignment.workerIndex == 0) {

@@ -45,6 +45,18 @@ class FederationReportTest {
     }
 
     @Test
+    void hostsThatNeverGotReadyCountAsTheSlowest() {
+        FederationReport report = createMachineReport(1);
+        Figures figures = new Figures();
+        for (int index = 1; index <= 12; index++) {
+            figures.addSample(Sample.READY, 1000L * index);
+        }
+        report.phases().put("first_start", figures);
+
+        assertThat(report.toText()).containsPattern("ready +9.00/-/- ");
+    }
+
+    @Test
     void eachMissedConditionIsListed() {
         FederationReport faulty = createMachineReport(1);
         faulty.phases().put("first_start", new Figures());
