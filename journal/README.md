@@ -50,7 +50,7 @@ the [manual](../docs/README.md) describes the present.
 - [log-resume](log-resume.md): 4 of 5 replicas continue after raising their terms; hosts return to their first replica.
 - [earlier-releases](earlier-releases.md): Why daemons no longer talk to earlier ones, how they refuse them, and the feature level.
 - [head-reads](head-reads.md): Read keys against a TLS tunnel, the simulation, four reconnection storms, and snapshots off the Raft thread.
-- [federation-bench](federation-bench.md): 100,000 separate hosts: light hosts, the collapse of replicas in a general start, and the sizing.
+- [federation-bench](federation-bench.md): 100,000 separate hosts: light hosts, the collapse of a general start and its fixes, and the goals.
 
 ## Relays and transport
 
@@ -144,6 +144,7 @@ the [manual](../docs/README.md) describes the present.
 - [performance-0.4.0](performance-0.4.0.md): What the fixes of release 0.4.0 cost.
 - [performance-0.5.0](performance-0.5.0.md): The highest rate against 0.4.0, and why two relays gained nothing.
 - [time-table](time-table.md): Where the time goes on 500 machines, and how each benchmark measures that.
+- [time-table-federation](time-table-federation.md): The run of 100,000 separate hosts, and the sizing of relays and replicas.
 - [time-table-repeats](time-table-repeats.md): The run on 500 machines with repeated updates, live questions and failures.
 - [time-table-format-2](time-table-format-2.md): The same runs with format 2, the private record and reads through relays.
 - [real-topology](real-topology.md): CAIDA's topology with default settings, and the failure of its largest network.

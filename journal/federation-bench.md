@@ -87,15 +87,10 @@ Commit 4a741ccf on a VM of 32 cores, one run each; its CPUs waited 30 and 104 s 
 Bytes for each host at 100 changes/s stay at 9 to 10 KB/s. With 700 hosts all phases passed. With 7,000, the light hosts took 16 of the cores in the first start, and 1,809 missed its 2 minutes.
 An earlier run of 7,000, without the back-off and the routes through relays, was ready after 24/47/49 s in the restart, against 19/38/46 now, and had 11,529 changes of relays in it, against 319.
 
-## Not explained
+## The wrong roots
 
-**A rebuilt tree lacked the root of its record,** at 264 light hosts in the restart of the 7,000, and at one in the earlier run. No exception was logged before it. In both runs many hosts had been stopped during their first start. The 30,000 had none.
-
-**Proper peerings were `peering_unconfirmed`:** 7 to 10% of the updates in all three loaded phases of that same run, and 10 to 30% in one run of 1,200 hosts. The same seed did not repeat the latter, nor did three other small runs, and the earlier run of 7,000 had 99.98 to 100% in time.
-
-No verdict was wrong. A wrong lock in a committed tree would give both symptoms, but I have no evidence of one. 47,000 builds of 40 trees on fresh threads, all scalar, gave equal roots and proofs.
-The 264 came with vector lanes on a processor with 16 of them, in a JVM without the daemons' compiler options; the single case was scalar. It may be a fault of the benchmark's shared directories, or of the product.
-It was neither: [the compiler had dropped an iteration of a loop](bug-miscompiled-peer-lock.md).
+264 light hosts of the 7,000 logged that a rebuilt tree lacked the root of its record, and 7 to 10% of that run's updates were `peering_unconfirmed`. The cause was [a miscompilation](bug-miscompiled-peer-lock.md) in JVMs without the daemons' compiler options.
+Light hosts now have those options. Neither symptom appeared among the 100,000.
 
 ## Why a restart still sends every route to every host
 
@@ -109,6 +104,69 @@ A host's message key lives only in its process, so each start publishes a new on
 
 The second is the one to build. A cold start costs hosts × hosts in any design, since every host needs the directory.
 
-## After the fixes of the general start
+## Ending the collapse
 
 **Question for 20,000 hosts on a fifth of the machines:** with paced joins and timeouts that follow the load, do the connections for each host stay constant, and what limits a relay's and a light host's machine?
+
+I took the causes in the order of their counts in the 30,000: 400 connections to relays and 43 to replicas for each host, and 39,308 changes of relays. This machine's load average was over 100, so a starved run on it could show nothing.
+
+| Cause | Change | Test that fails without it |
+|---|---|---|
+| All new hosts fetched, wrote and measured at once | A replica has slots for joining hosts, and gives the others evenly spaced times to ask again. A slot ends when the log has the route, so slow relays lower the rate | `JoinQueueTest`, `HeadReadSimulationTest` |
+| A host left two relays after 1 s of silence, and a read after 3 s | `TimeoutMargin`: up to 10 and 4.8 s more after a start or a late reply, in proportion to the federation. A closed port gets no margin | `RelaySelectorTest`, `HeadReadSimulationTest` |
+| A relay sent all its hosts a report whenever one of its round trips moved by 5 ms, which under load is each tick | At most 200 such reports a second. A lost link is still reported at once | `HostReporterTest` |
+| A timeout at a replica repeated every 5 s | Up to 20 s | `RetryPacerTest` |
+| An election sent every queued route to the replicas directly | The host repeats it through its relay | `HeadReadSimulationTest` |
+| After a failed append or sync, a host measured all relays again and repeated its command from the old directory, every 200 ms (24,719 logged rejections) | It keeps its choice, syncs first, and pauses at random for up to a sync interval | None of its own |
+| A relay passed on a request for a key that would time out | It refuses one that has waited 1 s | None of its own |
+
+| Rejected | Why |
+|---|---|
+| A fixed rate of joins | It must be guessed for the slowest relays. Slots follow them |
+| The first record and its reads through the relays | Five kinds of request would need sealing. With slots, replicas were 61% idle; what remains is one handshake for each host to get its time |
+| A relay that says that it is busy | The report waits in the same queue as the pong, and a silent relay's last word may be old. The host's own measurement needs no trust |
+| Distances that outlast a restart | A restarted host keeps the relays of its route, and measures nothing. Only a failover searches, and those were the false ones |
+
+The first group was measured only together, so **no change has its own gain.** The second run adds cuts from a profile of the light hosts: a block at most once in 1 µs × hosts, head reads in batches of 100 ms instead of 50,
+`KeyDirectory` skips shared rows (12% of the samples), and a tick checks 16 relays instead of all (about 12%). One run each, on 3 replicas and 20 relays of 3 cores and 28 machines of 6 cores:
+
+| | 30,000, before | 20,000, first group | 20,000, both |
+|---|---|---|---|
+| First start: half, 90%, last | 38% in 177 s | 62, 100, 120 s | 60, 95, 110 s |
+| Restart | 22, 65, 177 s | 12, 16, 22 s | 12, 18, 29 s |
+| Connections of a host to relays, replicas: first start | 400, 43 | 19, 7.8 | 20, 7.2 |
+| The same in the restart | 91, 2.8 | 3.7, 0.0 | 3.7, 0.0 |
+| Changes of relays in the restart | 39,308 | 0 | 0 |
+| Stale hosts in the restart | 6,001 | 0 | 0 |
+| Blocks: first start, restart | 6,112, 29,511 | 19,460, 2,811 | 9,582, 699 |
+| Idle replicas, light hosts, µs a second for each host | 64, 2,210 | 54, 1,161 | 48, 1,182 |
+
+The first run's later phases all passed. The queue's spacing of 240 joins a second bound both first starts. **Wrong guess:** the second group cut no CPU time of the light hosts at this size; I made it for 100,000, where its loops are five times as long, and have no run without it there.
+
+**Question for 100,000 hosts:** does it finish, and where does the time go? It did: [time-table-federation.md](time-table-federation.md). All three runs took 423 core-hours, of which 85 went into starting the 247 machines.
+
+## A relay's memory
+
+In the restart of the 100,000, a relay's resident memory grew by as many bytes as it sent, from 3.7 to 12.6 GB, and stayed there. Its heap had 8.6 GB in use, and 380 MB after a full collection.
+Each page of blocks was a copy, which waited for the congested link for longer than a young collection, and so became garbage in the old generation. The first start sent over twice the bytes without a queue, and left no such growth.
+The periodic collection does not return it, since G1 skips that while young collections run. A page now shares the cache's array (`BlockCacheTest`).
+
+## The goals
+
+| Goal | Shown by | State |
+|---|---|---|
+| Blocks and snapshots come from relays; a replica of 4 cores serves 100,000 hosts | The 100,000: 20 bytes a second for each host from replicas, whose busiest used 1 core | Holds by CPU time. The machines had 8 cores |
+| 5,000 commits/s alone | [`bench log-load`](group-commit.md): 4,986 to 4,990 of 5,000 offered | Held then; not repeated with the longer interval between blocks |
+| Each change in 1 s under load, also at one hub | [`bench changes`](private-record-switch.md): slowest 0.40 s at a hub. The 100,000: p99 0.41 s, slowest 1.33 s | Holds in the lab. **Missed** by under 1% of the changes at 100,000 |
+| No probes after a restart, which costs nobody else anything | A host of over 16 probes only itself ([relay-failover](relay-failover.md)) | No probes. **Missed:** every host gets 85 bytes |
+| No probes of a dead relay | `EndpointTest.roundTripsComeFromTheRelaysReportsAndAStoppedRelayGetsNoProbe` | Holds |
+| Hosts stay spread over the replicas | `ReplicaSelectorTest.rollingRestartLeavesTheClientsSpread`, `HeadReadSimulationTest` | Holds |
+| Decided again within 2 s after both relays die | `RelaySelectorTest`, `HostTransportTest`, OUT_OWN | Holds for closed ports. Hung relays of a large federation take up to 11 s in the 100 s after a start or an overload |
+| A host that loses only the log notices nothing | `HeadReadSimulationTest.hostsStayFreshWithoutAPathToTheLogWhileOneRelayLies`, OUT_LOG | |
+| A hub that commits without its relays costs others nothing | OUT_HUB | |
+| 4 of 5 replicas resume | `ResumeTest.fourOfFiveResumeByThemselvesAlthoughOneDiskIsOld` | Holds |
+| Sessions and held rejections outlast a log outage | [17,000,000 routes](held-rejections.md), `NodeFaultTest` | Holds |
+| P3 and P4 against lying relays | `HeadReadSimulationTest`, and the promise check's `LyingRelays` | Holds |
+| Phases 2 to 5 at 100,000 | [The table](time-table-federation.md) | Hold |
+| Phase 1 in 2 minutes | The same | Holds at 20,000. **Missed** at 100,000: 41.8% and 99.92% |
+| Each host's cost does not grow | The same | It falls at replicas. **Missed** at relays: 41 to 46% more for five times the hosts |
