@@ -244,25 +244,46 @@ public final class AnswerCache {
     }
 
     /**
-     * Ends the lookup of {@link #addLinkWithLookup} with the answer in {@code word}. Returns false, and changes nothing, if
-     * the end is no longer at {@code formerEnd}, or anything else has happened at it.
+     * Makes {@code waiter} wait for the lookup of {@link #addLinkWithLookup}, and offers the other end {@code subjectToken}. Returns
+     * false, and changes nothing, unless that lookup is in flight with the same halves and nothing else has happened at the link.
      */
-    public boolean completeNewLink(int prover, int subject, int formerEnd, long word) {
-        long[] entries = table;
-        int entry = formerEnd & -STRIDE;
-        if (entry >= entries.length || entries[entry] != getKey(prover, subject)) {
+    public boolean joinNewLink(int prover, int subject, long token, long subjectToken, long secondHalf, long waiter) {
+        int end = findEnd(prover, subject);
+        if (!isAwaitingFirstAnswer(end)) {
             return false;
         }
-        long state = entries[entry + STATE];
-        if ((state & shiftFlags(formerEnd, 0xFF))
-                        != shiftFlags(formerEnd, LOOKING_UP | HAS_LINK_TOKEN | HAS_BOTH_HALVES)
-                || LinkEnd.getEpoch(entries[entry + ENDS] | entries[entry + ENDS + 1]) != 0) {
+        int id = getDetailsId(end);
+        if (details.getToken(id) != token || details.getSecondHalf(id) != secondHalf) {
             return false;
         }
-        entries[entry + STATE] = state ^ shiftFlags(formerEnd, LOOKING_UP | HAS_OPENED);
-        WORDS.setOpaque(entries, formerEnd, word);
-        countOutcome();
+        offerLinkToken(end ^ 1, subjectToken);
+        addWaiter(end, waiter);
         return true;
+    }
+
+    /**
+     * Ends the lookup of {@link #addLinkWithLookup} with the answer in {@code word}, and moves the end's waiters to {@code
+     * waiters}. Returns false, and changes nothing, if anything else has happened at the link.
+     */
+    public boolean completeNewLink(int prover, int subject, int formerEnd, long word, LongArrayList waiters) {
+        int end = findEnd(prover, subject, formerEnd);
+        if (!isAwaitingFirstAnswer(end)) {
+            return false;
+        }
+        long[] entries = table;
+        entries[getStateIndex(end)] ^= shiftFlags(end, LOOKING_UP | HAS_OPENED);
+        WORDS.setOpaque(entries, end, word);
+        removeWaiters(end, waiters);
+        return true;
+    }
+
+    /** Returns whether {@code end} is as {@link #addLinkWithLookup} has left it, apart from its waiters. */
+    private boolean isAwaitingFirstAnswer(int end) {
+        long[] entries = table;
+        return end != NO_END
+                && (entries[getStateIndex(end)] & shiftFlags(end, 0xFF & ~HAS_WAITERS))
+                        == shiftFlags(end, LOOKING_UP | HAS_LINK_TOKEN | HAS_BOTH_HALVES)
+                && LinkEnd.getEpoch(entries[end] | entries[end ^ 1]) == 0;
     }
 
     private static void publishEntry(long[] entries, long key, int end, int index, int otherIndex) {

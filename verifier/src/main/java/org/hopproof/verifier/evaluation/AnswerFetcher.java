@@ -6,7 +6,6 @@ import org.hopproof.core.commitment.PeerClaimOpener;
 import org.hopproof.core.path.NormalizedPath;
 import org.hopproof.core.verdict.Answer;
 import org.hopproof.core.verdict.Reason;
-import org.hopproof.log.directory.Directory;
 import org.hopproof.transport.Question;
 import org.hopproof.verifier.cache.AnswerCache;
 import org.hopproof.verifier.cache.LinkEnd;
@@ -70,36 +69,48 @@ final class AnswerFetcher {
     }
 
     /**
-     * The usual case of {@link #fetchAnswer}, in one pass: looks up an end of a link that the cache lacks. Returns false, and
+     * The usual case of {@link #fetchAnswer}, in one pass: looks up an end of a link that the cache lacks, or waits for that lookup. Returns false, and
      * changes nothing, if anything else is to be done. The evaluation may wait.
      */
     boolean lookUpNewLink(Evaluation evaluation, PathSource source, int endIndex) {
         long firstHalf = source.store.getTokenHalf(evaluation.pathId, endIndex, 0);
         long secondHalf = source.store.getTokenHalf(evaluation.pathId, endIndex, 1);
         long subjectHalf = source.store.getTokenHalf(evaluation.pathId, endIndex ^ 1, 0);
-        if (firstHalf <= 0 || secondHalf <= 0 || evaluation.getEndFlags(endIndex) != 0 || dispatcher.isFull()) {
+        if (firstHalf <= 0 || secondHalf <= 0 || evaluation.getEndFlags(endIndex) != 0 || !isSubjectAllowed(endIndex)) {
             return false;
         }
-        Directory directory = log.getDirectory();
         int prover = evaluator.getEndAsn(endIndex);
         int subject = evaluator.getEndAsn(endIndex ^ 1);
+        Querier querier = source.querier;
+        long waiter = evaluation.getWaiter(loopIndex, endIndex);
+        // A link that the batch has found is joined without a read of its prover's commitment.
+        boolean isWaiting = (!evaluator.hasFoundLink(endIndex >> 1)
+                        && addLink(querier, endIndex, firstHalf, subjectHalf, secondHalf, waiter))
+                || querier.getCache().joinNewLink(prover, subject, firstHalf, subjectHalf, secondHalf, waiter);
+        if (isWaiting) {
+            evaluation.recordWait(endIndex, 0);
+        }
+        return isWaiting;
+    }
+
+    private boolean addLink(
+            Querier querier, int endIndex, long firstHalf, long subjectHalf, long secondHalf, long waiter) {
         int proverIndex = evaluator.findEndIndex(endIndex);
         int subjectIndex = evaluator.findEndIndex(endIndex ^ 1);
         if ((proverIndex | subjectIndex) < 0
-                || !directory.hasLeaf(proverIndex, subjectIndex)
-                || !isSubjectAllowed(endIndex)) {
+                || !log.getDirectory().hasLeaf(proverIndex, subjectIndex)
+                || dispatcher.isFull()) {
             return false;
         }
-        Querier querier = source.querier;
+        int prover = evaluator.getEndAsn(endIndex);
+        int subject = evaluator.getEndAsn(endIndex ^ 1);
         int end = querier.getCache()
                 .addLinkWithLookup(prover, proverIndex, subject, subjectIndex, firstHalf, subjectHalf, secondHalf);
         if (end == AnswerCache.NO_END) {
             return false;
         }
-        long waiter = evaluation.getWaiter(loopIndex, endIndex);
         dispatcher.addFirstLookup(
                 querier, end, prover, proverIndex, subject, subjectIndex, firstHalf, secondHalf, waiter);
-        evaluation.recordWait(endIndex, 0);
         return true;
     }
 

@@ -93,9 +93,13 @@ final class LinkBatch {
         }
     }
 
+    boolean isCached(int link) {
+        return (words[2 * link] | words[2 * link + 1]) != 0;
+    }
+
     /** Returns the directory index of {@code end}, or -1 if its network was not listed. */
     int getIndex(int end) {
-        return (words[end] | words[end ^ 1]) == 0 ? indexes[end] : LinkEnd.getIndex(words[end]);
+        return isCached(end >> 1) ? LinkEnd.getIndex(words[end]) : indexes[end];
     }
 
     /** Returns the number of runs. */

@@ -116,6 +116,11 @@ final class PathEvaluator {
         return result.asns[(endIndex + 1) >> 1];
     }
 
+    /** Returns true if the cache had the link of {@code hop}, with or without an answer. False proves nothing. */
+    boolean hasFoundLink(int hop) {
+        return firstLink != LinkBatch.NO_LINK && links.isCached(firstLink + hop);
+    }
+
     /** Returns the directory index of {@link #getEndAsn}, or -1. Another event loop may have found it in a larger directory. */
     int findEndIndex(int endIndex) {
         return firstLink == LinkBatch.NO_LINK

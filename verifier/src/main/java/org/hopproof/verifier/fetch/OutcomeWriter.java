@@ -61,10 +61,12 @@ final class OutcomeWriter {
         long word = LinkEnd.create(question.proverIndex, question.epoch, answer) | LinkEnd.UNSEALED;
         if (question.isOfNewLink
                 && !querier.hasEvidence()
-                && querier.getCache().completeNewLink(question.prover, question.subject, question.end, word)) {
+                && querier.getCache()
+                        .completeNewLink(question.prover, question.subject, question.end, word, removedWaiters)) {
             counters.openLookupCount--;
             counters.verifiedAnswerCount++;
             waiters.wakeWaiter(question.waiter, outcome, question.epoch);
+            wakeRemovedWaiters(outcome, question.epoch);
             questions.freeSlot(question, querier);
         } else {
             mergeSealedAnswer(question, answer, outcome, bytes, offset);
@@ -207,6 +209,10 @@ final class OutcomeWriter {
         if (end != AnswerCache.NO_END) {
             cache.removeWaiters(end, removedWaiters);
         }
+        wakeRemovedWaiters(outcome, epoch);
+    }
+
+    private void wakeRemovedWaiters(int outcome, int epoch) {
         while (!removedWaiters.isEmpty()) {
             waiters.wakeWaiter(removedWaiters.popLong(), outcome, epoch);
         }
