@@ -102,6 +102,11 @@ final class LookupQueue {
         return window.getSize();
     }
 
+    /** See {@link LookupWindow#isFast}. */
+    boolean isFast() {
+        return window.isFast();
+    }
+
     boolean hasFreeWindow() {
         return getSize() < window.getSize();
     }

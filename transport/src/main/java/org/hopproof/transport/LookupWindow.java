@@ -11,7 +11,7 @@ final class LookupWindow {
     static final int MIN_SIZE = 4;
 
     /** Covers a saturated event loop, whose round trip includes its own pause between two polls and the relay's. */
-    private static final int MAX_SIZE = 8_192;
+    static final int MAX_SIZE = 8_192;
 
     /** Longer than the wait at a relay that is overloaded, so that its grant alone decides there. */
     private static final int MAX_QUEUE_MILLIS = 2 * SharedWindow.QUEUE_MILLIS;
@@ -37,6 +37,11 @@ final class LookupWindow {
 
     int getSize() {
         return Math.max(MIN_SIZE, Math.min(grantedSize, deliverableSize));
+    }
+
+    /** Returns whether results have shown that the link delivers more than the initial window in time. */
+    boolean isFast() {
+        return deliverableSize > SealedAnswerSource.INITIAL_WINDOW_SIZE;
     }
 
     int getBaseMillis() {

@@ -87,7 +87,11 @@ final class RelayedLookups implements SealedAnswerSource, LookupFrames.ResultLis
         }
         int firstSize = usesFirst ? first.getWindowSize() : 0;
         int secondSize = usesSecond ? second.getWindowSize() : 0;
-        // Beyond its initial size, the window is one that a single relay delivers, should the other fail.
+        if (first.isFast() && second.isFast()) {
+            // Each relay sizes its grants for half of the lookups, so one grant would not cover a round trip.
+            return Math.min(LookupWindow.MAX_SIZE, firstSize + secondSize);
+        }
+        // The initial windows of two slow relays together would keep them late.
         return Math.max(Math.min(INITIAL_WINDOW_SIZE, firstSize + secondSize), Math.max(firstSize, secondSize));
     }
 

@@ -219,6 +219,16 @@ class LookupOverloadTest implements SealedAnswerSource.Listener {
     }
 
     @Test
+    void windowHasTheGrantsOfBothFastRelays() throws IOException {
+        grant = 1_500;
+        setRates(200_000, 200_000);
+
+        runLoad(300_000, 100);
+
+        assertThat(lookups.getWindowSize()).isEqualTo(2 * grant);
+    }
+
+    @Test
     void windowOpensAfterAnOverload() throws IOException {
         setRates(1_000, 1_000);
         runLoad(10_000, 1_000);
