@@ -27,7 +27,7 @@ In its first 3 s a host gave about 350 methods to C2, 1.4 MB of code. Nearly all
 ## Result
 
 `bench mass-reset --networks 20000 --seed 9137 --duration 3 --rate 2500000,2500000` on an idle VM of 32 EPYC cores, with a flight recording, one lab each. The virtual cores waited 0.4 to 2.0 s, and no verdict was wrong.
-Compilation is the sum of the four hosts until the next phase. The last three changes above but the relay's timer came later.
+Compilation is the sum of the four hosts until the next phase. The last two rows of changes came later.
 
 | | Lab's start, s | First phase: in time, % | C2's methods, kB, s | Second phase: in time, % | Hosts' µs a question |
 |---|---|---|---|---|---|
@@ -37,7 +37,22 @@ Compilation is the sum of the four hosts until the next phase. The last three ch
 | With branch profiles and no traps | 33 | 98.4 | 227, 402, 1.7 | 100 | 6.51, 6.31 |
 | On Java 25 | 32 | 99.2 | 300, 981, 3.6 | 99.999 | 6.28, 6.04 |
 
-The warm-up compiles 44 MB in place of 85, which is why the lab starts sooner. All misses of the new rows were in the first second.
+The warm-up compiles 44 MB in place of 85. All misses of the new rows were in the first second.
+**The first row was the first lab on its VM, which overstates the gain in time.** The first lab on the next VM was also its worst, probably because the VM's memory was still untouched. The sizes of the compiled code do not depend on that.
+
+Three phases of 3,000,000/s at 73e97a2e, which has these changes and a faster verifier, on that next VM, in this order:
+
+| | In time, % | Hosts' µs a question | Their pauses, ms | Wait of the virtual cores, s |
+|---|---|---|---|---|
+| Java 17 | 84.2, 77.7, 77.7 | 6.05, 6.32, 6.79 | 259, 1,546, 1,378 | 3.1 |
+| Java 25 | 83.8, 99.98, 89.8 | 6.30, 5.56, 6.05 | 298, 756, 1,719 | 1.3 |
+| Java 17, a young generation of up to 2,600 MB | 94.7, 99.999, 99.6 | 5.69, 5.62, 5.52 | 246, 611, 600 | 0.4 |
+| Java 25, the same and compact object headers | 83.7, 96.7, 83.2 | 6.00, 5.58, 6.50 | 273, 763, 2,004 | 0.4 |
+
+- **Java 25 is no faster, within the spread of labs.** The launcher therefore does not look for it. Java 21 was not measured.
+- The larger limit of the young generation left the first phase's collections at the same times, so it cannot explain the third row. It stays at 640 MB.
+- Without traps, hosts were as fast as with them and compiled half as much, in one lab. That contradicts the earlier tenth, and is too little evidence to change the options again.
+- **At capacity the first phase is still worse than the second,** by 5 to 16 points in three of the four labs. It compiles 0.5 to 1.7 s more, on 96 core-seconds. Its load generator also sent up to 112 to 220 ms late, against 45 to 76 ms in the second. I did not separate the two.
 
 `benchmarks/compilations` counts methods and not time, so a busy machine changes it little, provided that the warm-up ends within its limit. Two hosts of 11 cores with 1,500 networks, on a machine with a load average of 50 to 160:
 
@@ -59,6 +74,25 @@ The options had been suspected of costing BGP its throughput. They do not. `benc
 | Branch profiles, traps, unrolling and the JVM's `InlineFrequencyCount` | 11.3 | 170, 190 | 440,000 |
 | Present, on Java 25 | 10.1 | 95, 139 | 443,000 |
 
+### Readiness
+
+A node with BGP and 5,000 networks, three labs at once on that VM, whose virtual cores waited 19 s; one run each. A table of 145,000 routes followed at 400,000/s.
+
+| Cores | Ready after, s | The table's p99.9, ms |
+|---|---|---|
+| 2 | 10.8 | 157 |
+| 4 | 7.5 | 116 |
+| 8, with the thorough warm-up and large inlining limits | 20.8 | 14 |
+
+The last row has no figure from before these changes.
+
+### A lab of 100,000 networks
+
+`lab up --networks 100000` took **108 s on 32 cores; the goal of 60 s is missed.** The keys took 9 s, the processes' start 9 s, the commitments 76 s at 1,300 a second, and the warm-up 14 s.
+The hosts used 2,280 CPU seconds, which alone are 71 s of 32 cores; the replicas and relays used 410. So the cores are the limit, and no waiting.
+In a profile at 10,000 networks, the hosts' largest parts besides the compiler were the key agreements with peers (0.9 ms a network) and the trees' hashes (0.8 ms), of about 5 ms.
+At 100,000 a network costs about 20 ms. A tree has a leaf for each listed ASN, but that size was not profiled.
+
 ## What failed
 
 - **An overload in the warm-up's second round.** Interpreted code spent the remaining rounds on the backlog. It now waits for 15,000 verdicts.
@@ -68,3 +102,6 @@ The options had been suspected of costing BGP its throughput. They do not. `benc
 
 - A warm-up that reaches its time limit on a starved machine leaves the rest to the first traffic. The node logs that.
 - `RequestLoop.runPass` is discarded once or twice for a new class of task, and Jackson's serializers for the first status report. Each is 10 to 20 kB.
+- A relay discards `Outbox.flushFrames` when it first meets a third class of buffer. Its warm-up has no overload.
+- The only run of a failover was on a starved machine. The surviving host discarded 7 methods, none of the verifier or the transport.
+- Hosts of 2 cores were not run on many machines again.
