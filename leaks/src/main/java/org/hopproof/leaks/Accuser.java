@@ -102,7 +102,10 @@ final class Accuser {
             RouteRecords records = incident.routes.records;
             incident.routes.findRoute(RouteKey.FIRST, index -> {
                 LeakedPath path = records.getPath(index);
-                if (path.isLeakOfNeighbor() && !records.getRoute(index).isHeld() && seenPaths.add(path)) {
+                if (path.isLeakOfNeighbor()
+                        && !seenPaths.contains(path)
+                        && !records.getRoute(index).isHeld()
+                        && seenPaths.add(path)) {
                     addExample(verifier, records.getKey(index), path, examples);
                 }
                 return false;

@@ -43,6 +43,9 @@ final class EvidenceArchive implements AutoCloseable {
     private static final int MAX_ATTEMPT_COUNT = 15;
     private static final int RETRY_DELAY_MILLIS = 2000;
 
+    /** Without it, the incidents of a full table took a tenth of a small node while its routes waited. */
+    private static final int PAUSE_MILLIS = 10;
+
     private final Path directory;
     private final LeakTracker tracker;
     private final ScheduledExecutorService executor =
@@ -67,6 +70,7 @@ final class EvidenceArchive implements AutoCloseable {
 
     private void runAttempt(Node node, IncidentReport incident, int attemptNumber) {
         try {
+            Thread.sleep(PAUSE_MILLIS);
             if (!trySave(node, incident) && attemptNumber < MAX_ATTEMPT_COUNT) {
                 executor.schedule(
                         () -> runAttempt(node, incident, attemptNumber + 1), RETRY_DELAY_MILLIS, TimeUnit.MILLISECONDS);

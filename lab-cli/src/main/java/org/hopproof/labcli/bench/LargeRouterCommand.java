@@ -49,6 +49,11 @@ final class LargeRouterCommand implements Callable<Integer> {
     @Option(names = "--grouped", description = "Sends the prefixes of each path together instead of shuffled.")
     private boolean isGrouped;
 
+    @Option(
+            names = "--by-neighbor",
+            description = "Sorts the table by neighbor, so that a BMP session has few peers instead of all.")
+    private boolean isSortedByNeighbor;
+
     @Override
     public Integer call() throws IOException {
         if (protocol != Interface.BGP && protocol != Interface.BMP) {
@@ -74,7 +79,8 @@ final class LargeRouterCommand implements Callable<Integer> {
         LargeRouterReport report = new LargeRouterBench(
                         TopologyGenerator.generate(run.networkCount, run.seed),
                         run.seed,
-                        new LargeRouterBench.Load(protocol, sessionCount, routeCount, routesPerSecond, !isGrouped))
+                        new LargeRouterBench.Load(
+                                protocol, sessionCount, routeCount, routesPerSecond, !isGrouped, isSortedByNeighbor))
                 .runInNewLab(options);
         PrintWriter output = spec.commandLine().getOut();
         if (run.isJson) {

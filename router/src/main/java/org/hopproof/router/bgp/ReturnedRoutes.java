@@ -25,7 +25,7 @@ final class ReturnedRoutes {
     /** The route's prefix has not been sent since the route changed. */
     private static final byte DIRTY = 2;
 
-    /** So many queued routes have their sets loaded into the CPU cache together, so that the misses overlap. */
+    /** So many queued routes have their attributes loaded into the CPU cache together, so that the misses overlap. */
     private static final int PREFETCH_GROUP_SIZE = 32;
 
     final PrefixEnforcer enforcer;
@@ -35,6 +35,7 @@ final class ReturnedRoutes {
     private final RouterConnection connection;
     private final IntArrayFIFOQueue sendQueue = new IntArrayFIFOQueue();
     private final int[] group = new int[PREFETCH_GROUP_SIZE];
+    private final long[] groupHandles = new long[2 * PREFETCH_GROUP_SIZE];
     private @Nullable VerdictSender sender;
     private boolean isSending;
 
@@ -273,7 +274,13 @@ final class ReturnedRoutes {
         int sum = 0;
         for (int position = 0; position < count; position++) {
             group[position] = sendQueue.dequeueInt();
-            sum += (int) routes.getAttributeHandle(group[position]);
+            int sibling = routes.prefixes.getNextIndex(group[position]);
+            groupHandles[2 * position] = routes.getAttributeHandle(group[position]);
+            groupHandles[2 * position + 1] = target.isStrict ? 0 : routes.getAttributeHandle(sibling);
+        }
+        // In strict mode another loop reads the attributes. Otherwise a sibling is the likely alternative.
+        for (int position = 0; position < 2 * count && !target.isStrict; position++) {
+            sum += groupHandles[position] == 0 ? 0 : routes.attributeTable.prefetchEntry(groupHandles[position]);
         }
         prefetchedSum = sum;
         for (int position = 0; position < count; position++) {

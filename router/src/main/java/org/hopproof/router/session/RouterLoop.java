@@ -42,6 +42,9 @@ public final class RouterLoop {
     /** So many tasks for another loop go together, since waking it costs as much as a small read. */
     private static final int MAX_OUTBOX_SIZE = 64;
 
+    /** During a backlog, the tasks of several rounds go together. Waking 8 partitions after each took a tenth of the loop. */
+    private static final long BACKLOG_FLUSH_DELAY_MILLIS = 2;
+
     /** For the message that is being applied. */
     public final UpdateParser parser = new UpdateParser();
 
@@ -106,7 +109,7 @@ public final class RouterLoop {
         scheduleTurns();
     }
 
-    /** Runs {@code task} on {@code target}, in the order of these calls, and at the latest after the present round of reads. */
+    /** Runs {@code task} on {@code target}, in the order of these calls, after the present round of reads, or a few more during a backlog. */
     void sendTask(EventLoop target, Runnable task) {
         List<Runnable> outbox = outboxes.computeIfAbsent(target, absentTarget -> new ArrayList<>());
         outbox.add(task);
@@ -114,11 +117,17 @@ public final class RouterLoop {
             flushOutbox(target, outbox);
         } else if (!isFlushScheduled) {
             isFlushScheduled = true;
-            RouterContext.executeTask(eventLoop, () -> {
-                isFlushScheduled = false;
-                outboxes.forEach(RouterLoop::flushOutbox);
-            });
+            if (isTurnScheduled && !eventLoop.isShuttingDown()) {
+                eventLoop.schedule(this::flushOutboxes, BACKLOG_FLUSH_DELAY_MILLIS, TimeUnit.MILLISECONDS);
+            } else {
+                RouterContext.executeTask(eventLoop, this::flushOutboxes);
+            }
         }
+    }
+
+    private void flushOutboxes() {
+        isFlushScheduled = false;
+        outboxes.forEach(RouterLoop::flushOutbox);
     }
 
     private static void flushOutbox(EventLoop target, List<Runnable> outbox) {

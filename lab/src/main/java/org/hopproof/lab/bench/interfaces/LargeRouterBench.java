@@ -1,10 +1,12 @@
 package org.hopproof.lab.bench.interfaces;
 
 import io.netty.util.NetUtil;
+import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.io.IOException;
 import java.nio.channels.SocketChannel;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -52,13 +54,17 @@ import org.hopproof.verifier.VerifierStatistics;
  * and all verdicts by their totals. Not thread-safe.
  */
 public final class LargeRouterBench {
-    /** {@code protocol} is BGP or BMP. With {@code isShuffled}, each route of a session has an UPDATE of its own. */
+    /**
+     * {@code protocol} is BGP or BMP. With {@code isShuffled}, each route of a session has an UPDATE of its own. Without {@code
+     * isSortedByNeighbor}, a session has routes of every neighbor, and over BMP a peer for each.
+     */
     public record Load(
             InterfaceBench.Interface protocol,
             int sessionCount,
             int routeCount,
             int routesPerSecond,
-            boolean isShuffled) {}
+            boolean isShuffled,
+            boolean isSortedByNeighbor) {}
 
     /** {@code verdicts} are the oracle's. */
     private record Table(TableEncoder encoder, EncodedTable encoded, byte[] verdicts) {}
@@ -225,10 +231,20 @@ public final class LargeRouterBench {
                 throw new BadInputException("a session would have " + sliceSize + " routes, but the table has only "
                         + routes.getSize() + "; raise --sessions or --networks");
             }
+            int[] order = IntStream.range(0, routes.getSize()).toArray();
+            if (load.isSortedByNeighbor) {
+                Update update = new Update();
+                int[] neighbors = IntStream.of(order)
+                        .map(index -> {
+                            routes.readUpdate(index, update);
+                            return update.path[0];
+                        })
+                        .toArray();
+                IntArrays.stableSort(order, (first, second) -> Integer.compare(neighbors[first], neighbors[second]));
+            }
             return IntStream.range(0, Math.min(load.sessionCount, routes.getSize() / sliceSize))
                     .mapToObj(slice -> {
-                        int[] indices = IntStream.range(slice * sliceSize, (slice + 1) * sliceSize)
-                                .toArray();
+                        int[] indices = Arrays.copyOfRange(order, slice * sliceSize, (slice + 1) * sliceSize);
                         Shuffles.shufflePrefix(
                                 indices, load.isShuffled ? sliceSize : 0, planner.createRandom(slice, 2));
                         return encodeTable(sliceSize, (index, route) -> routes.readUpdate(indices[index], route));
