@@ -34,6 +34,9 @@ final class SegmentedSlots {
     /** By the first {@link #depth} bits of a hash. */
     private int[][] segments = {new int[HEADER_LENGTH + MIN_SLOT_COUNT]};
 
+    /** All segments have the same size. Reading it from one would put a cache miss before that on the slot. */
+    private int mask = MIN_SLOT_COUNT - 1;
+
     private int depth;
     private long cursorHash;
     private int cursorPosition;
@@ -47,7 +50,7 @@ final class SegmentedSlots {
     /** Reads the first slot of {@code hash}. The caller must keep the result, or the compiler drops the load. */
     int prefetchSlot(long hash) {
         int[] segment = getSegment(hash);
-        return segment[HEADER_LENGTH + ((int) hash & getMask(segment))];
+        return segment[HEADER_LENGTH + ((int) hash & mask)];
     }
 
     /** Returns the index of the first entry that may have {@code hash}, or {@link #ABSENT}. */
@@ -59,7 +62,6 @@ final class SegmentedSlots {
 
     int findNext() {
         int[] segment = getSegment(cursorHash);
-        int mask = getMask(segment);
         int tag = getTag(cursorHash);
         int position = cursorPosition;
         int slot;
@@ -79,7 +81,6 @@ final class SegmentedSlots {
     /** Empties the slot at the cursor, and moves back each later slot whose probe sequence crosses the gap. */
     void removeSlot() {
         int[] segment = getSegment(cursorHash);
-        int mask = getMask(segment);
         int gap = cursorPosition;
         for (int position = (gap + 1) & mask;
                 segment[HEADER_LENGTH + position] != 0;
@@ -104,8 +105,7 @@ final class SegmentedSlots {
         writeSlot(segment, hash, index);
     }
 
-    private static void writeSlot(int[] segment, long hash, int index) {
-        int mask = getMask(segment);
+    private void writeSlot(int[] segment, long hash, int index) {
         int position = (int) hash & mask;
         while (segment[HEADER_LENGTH + position] != 0) {
             position = (position + 1) & mask;
@@ -126,6 +126,7 @@ final class SegmentedSlots {
         }
         if (slotCount < MAX_SLOT_COUNT) {
             segments[0] = new int[HEADER_LENGTH + 2 * slotCount];
+            mask = 2 * slotCount - 1;
         } else {
             splitSegment(segment, hash);
         }
@@ -161,10 +162,6 @@ final class SegmentedSlots {
     private int getDirectoryIndex(long hash) {
         // Two shifts, because one by 64 would shift by 0.
         return (int) (hash >>> 1 >>> (Long.SIZE - 1 - depth));
-    }
-
-    private static int getMask(int[] segment) {
-        return segment.length - HEADER_LENGTH - 1;
     }
 
     private static int getTag(long hash) {
