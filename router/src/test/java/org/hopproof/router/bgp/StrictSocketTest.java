@@ -6,6 +6,7 @@ import static org.hopproof.net.Polling.waitUntil;
 import java.io.BufferedInputStream;
 import java.io.DataInputStream;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.Socket;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -74,7 +75,8 @@ class StrictSocketTest {
     }
 
     private static Socket connect(RouterListener listener, int sendFamilies, int receiveFamilies) throws IOException {
-        Socket socket = new Socket("127.0.0.1", listener.getAddresses().get(0).port());
+        Socket socket = new Socket(
+                InetAddress.getLoopbackAddress(), listener.getAddresses().get(0).port());
         socket.setSoTimeout(120_000);
         socket.getOutputStream()
                 .write(TableEncoder.encodeSessionStart(
