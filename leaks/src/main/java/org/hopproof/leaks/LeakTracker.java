@@ -106,6 +106,7 @@ public final class LeakTracker implements AutoCloseable {
     private boolean isSliceScheduled;
 
     /** Created in advance, because linking a lambda in the first large leak would discard the compiled {@link #applyChanges}. */
+    @SuppressWarnings("UnnecessaryLambda")
     private final Runnable nextSliceTask = () -> {
         isSliceScheduled = false;
         TaskGuard.guardTask(this::applyChanges).run();
