@@ -298,7 +298,7 @@ final class RelayedSender implements QuestionSender {
                 receiveReply(destination, id, handle, content, offset, replyLength);
             }
         }
-        if (delayMillis >= LateReplyDetector.LATE_DELAY_MILLIS) {
+        if (delayMillis >= LateReplyDetector.LATE_DELAY_MILLIS && delays.isOutlier(delayMillis)) {
             writer.compareRoutes(destination, false, nowMillis);
         }
         return count;

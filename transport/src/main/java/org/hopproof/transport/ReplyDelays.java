@@ -4,7 +4,7 @@ import java.util.List;
 
 /** How long one event loop's replies take beyond their round trips, and its limit for hosts that stay late. Not thread-safe. */
 final class ReplyDelays {
-    /** The most unanswered questions to all hosts together whose {@link LateReplyDetector} is persistent. It is the least admission window. */
+    /** The most unanswered questions to all hosts together whose {@link LateReplyDetector} is persistent. */
     static final int LATE_WINDOW_SIZE = 256;
 
     /** A longer delay exceeds every deadline, and the estimate would only take longer to return from it. */
@@ -24,6 +24,14 @@ final class ReplyDelays {
     /** Returns the delay of the hosts that are not persistently late. */
     int getAdmissionMillis() {
         return admissionDelay.getMillis();
+    }
+
+    /**
+     * Returns whether {@code delayMillis} speaks against its route. While most replies are as late, the relays are
+     * congested, and probes and detours would add to their load.
+     */
+    boolean isOutlier(int delayMillis) {
+        return delayMillis >= 2 * admissionDelay.getMillis();
     }
 
     /** The delay of late hosts must not postpone the retries and the failover of the others. */

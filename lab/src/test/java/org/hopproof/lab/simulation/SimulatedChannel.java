@@ -45,9 +45,13 @@ final class SimulatedChannel extends AbstractChannel {
     }
 
     private void sendSegment(Runnable delivery) {
+        sendSegment(0, delivery);
+    }
+
+    private void sendSegment(int byteCount, Runnable delivery) {
         if (!eventLoop().isShutdown() || localMachine.resetsConnectionsOnCrash) {
             Simulator simulator = localMachine.simulator;
-            int delayMillis = localMachine.drawDelayMillis() + remoteMachine.drawDelayMillis();
+            int delayMillis = localMachine.queueSegment(byteCount) + localMachine.drawDelayMillis() + remoteMachine.drawDelayMillis();
             sentSegments.add(new Segment(simulator.getNowMillis() + delayMillis, delivery));
             simulator.addSendingChannel(this);
         }
@@ -93,7 +97,7 @@ final class SimulatedChannel extends AbstractChannel {
     protected void doWrite(ChannelOutboundBuffer buffers) {
         for (; buffers.current() instanceof ByteBuf buffer; buffers.remove()) {
             byte[] bytes = ByteBufUtil.getBytes(buffer);
-            sendSegment(() -> peer.eventLoop().execute(() -> peer.receiveBytes(bytes)));
+            sendSegment(bytes.length, () -> peer.eventLoop().execute(() -> peer.receiveBytes(bytes)));
         }
     }
 

@@ -21,6 +21,10 @@ final class SimulatedCluster implements AutoCloseable {
     final List<SimulatedRelay> relays = new ArrayList<>();
 
     SimulatedCluster(Topology topology, long seed, boolean isSealing, Path directory) throws IOException {
+        this(topology, seed, isSealing, HOST_COUNT, directory);
+    }
+
+    SimulatedCluster(Topology topology, long seed, boolean isSealing, int hostCount, Path directory) throws IOException {
         this.topology = topology;
         simulator = new Simulator(seed);
         InMemoryLog log = new InMemoryLog();
@@ -28,9 +32,9 @@ final class SimulatedCluster implements AutoCloseable {
         for (int index = 0; index < RELAY_COUNT; index++) {
             relays.add(new SimulatedRelay(simulator, log, index, directory));
         }
-        for (int index = 0; index < HOST_COUNT; index++) {
+        for (int index = 0; index < hostCount; index++) {
             List<Policy> policies = topology.getMemberPolicies().stream()
-                    .filter(policy -> topology.getHostIndex(policy.asn(), HOST_COUNT) == hosts.size())
+                    .filter(policy -> topology.getHostIndex(policy.asn(), hostCount) == hosts.size())
                     .toList();
             int[] relayIndexes = {index % RELAY_COUNT, (index + 1) % RELAY_COUNT};
             hosts.add(new SimulatedHost(simulator, log, index, directory, policies, relayIndexes, isSealing));
@@ -41,7 +45,7 @@ final class SimulatedCluster implements AutoCloseable {
     }
 
     SimulatedHost getHost(int asn) {
-        return hosts.get(topology.getHostIndex(asn, HOST_COUNT));
+        return hosts.get(topology.getHostIndex(asn, hosts.size()));
     }
 
     LinkToken findLinkToken(int asn, int neighborAsn) {

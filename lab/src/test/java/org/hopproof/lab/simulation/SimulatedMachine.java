@@ -28,6 +28,12 @@ abstract class SimulatedMachine {
     boolean isLogBlocked;
     double lossRate;
 
+    /** The rate of the one queue through which all connections send. */
+    double bytesPerMilli = Double.POSITIVE_INFINITY;
+
+    /** Added to each segment that this machine sends. */
+    int sendDelayMillis;
+
     /** False for a power loss, after which the other ends notice only silence. */
     boolean resetsConnectionsOnCrash = true;
 
@@ -35,6 +41,7 @@ abstract class SimulatedMachine {
     private final Random delays;
     private SimulatedTransport transport;
     private LogView view;
+    private double sendEndMillis;
 
     SimulatedMachine(Simulator simulator, InMemoryLog log, String name, Path parentDirectory) {
         this.simulator = simulator;
@@ -103,6 +110,12 @@ abstract class SimulatedMachine {
 
     final boolean isLogReachable() {
         return !isLogBlocked && !isInboundBlocked && !isOutboundBlocked;
+    }
+
+    /** Queues a segment of {@code byteCount}, and returns the time until it has left. */
+    final int queueSegment(int byteCount) {
+        sendEndMillis = Math.max(sendEndMillis, simulator.getNowMillis()) + byteCount / bytesPerMilli;
+        return (int) sendEndMillis - simulator.getNowMillis() + sendDelayMillis;
     }
 
     /** Returns the time that a segment spends on this machine's access link, with TCP's backoff after each loss. */

@@ -14,7 +14,8 @@ import java.util.function.IntConsumer;
  * {@link WaitLimit} is refused. One that has sent a question never waits here again.
  *
  * <p>The relays grant the window of lookups. That of live questions is what the provers have lately answered in a round trip
- * plus a target delay.
+ * plus a target delay. Until the delay shows congestion, a high rate is assumed instead, so that a burst can start at once. Many
+ * hosts share a relay, and each may get far less than that rate. So the assumption returns only once the backlog has ended.
  */
 final class AdmissionController {
     /** The waiting requests of one session, oldest first. Each is its arrival in milliseconds, which wraps, above its slot. */
@@ -29,13 +30,13 @@ final class AdmissionController {
     /** Between those rates, the number of questions that may be queued. */
     private static final int TARGET_QUEUE_SIZE = 2_500;
 
-    /** The transport is slow from when its delay exceeds this, until it falls below {@link #FAST_DELAY_MILLIS}. */
+    /** The transport is slow from when its delay exceeds this, until it stays below {@link #FAST_DELAY_MILLIS} without a backlog. */
     private static final int SLOW_DELAY_MILLIS = 85;
 
     private static final int FAST_DELAY_MILLIS = 60;
 
-    /** Enough for full batches. */
-    private static final int MIN_WINDOW_SIZE = 256;
+    /** Enough to measure the rate. The windows of all hosts of a relay add up to its queue. */
+    private static final int MIN_WINDOW_SIZE = 16;
 
     /** Unless the transport is slow, a burst may start at 100,000 questions a second before its rate has been measured. */
     private static final int INITIAL_QUESTIONS_PER_MILLI = 100;
@@ -58,6 +59,10 @@ final class AdmissionController {
     private int queueDelayMillis;
     private int lookupDelayMillis;
     private boolean isTransportSlow;
+
+    /** When requests last waited for the window, or the delay last reached {@link #FAST_DELAY_MILLIS}. */
+    private long congestionMillis;
+
     private float roundTripMillis;
 
     /** Records how long a new request has waited for the event loop. */
@@ -86,9 +91,10 @@ final class AdmissionController {
     /** Records the transport's queue delay and the total number of questions that have ended. */
     void recordProgress(int delayMillis, long endedQuestionCount, long nowMillis) {
         queueDelayMillis = delayMillis;
-        isTransportSlow = delayMillis >= (isTransportSlow ? FAST_DELAY_MILLIS : SLOW_DELAY_MILLIS);
         long elapsedMillis = nowMillis - progressMillis;
         double spanMillis = roundTripMillis + TARGET_DELAY_MILLIS;
+        congestionMillis = delayMillis >= FAST_DELAY_MILLIS || hasWaitingRequests() ? nowMillis : congestionMillis;
+        isTransportSlow = delayMillis >= SLOW_DELAY_MILLIS || (isTransportSlow && nowMillis - congestionMillis <= spanMillis);
         if (elapsedMillis > spanMillis || recentAnswerCount == 0) {
             // The time before the first answer of a burst says nothing about its rate.
             recentAnswerCount = endedQuestionCount == progressCount ? 0 : 1;
@@ -103,7 +109,7 @@ final class AdmissionController {
         double rate = Math.max(recentAnswerCount / recentMillis, isTransportSlow ? 0 : INITIAL_QUESTIONS_PER_MILLI);
         double queueSize =
                 Math.min(rate * TARGET_DELAY_MILLIS, Math.max(rate * MIN_TARGET_DELAY_MILLIS, TARGET_QUEUE_SIZE));
-        windowSize = delayMillis < MIN_CONGESTED_DELAY_MILLIS
+        windowSize = delayMillis < MIN_CONGESTED_DELAY_MILLIS && !isTransportSlow
                 ? Long.MAX_VALUE
                 : Math.max(MIN_WINDOW_SIZE, (long) (rate * roundTripMillis + queueSize));
     }

@@ -79,7 +79,7 @@ public final class StepScheduler {
 
     /** A retry is never deferred, so it must not take the window from the paths that wait for it. */
     public boolean acceptsRetry() {
-        boolean hasRoom = dispatcher.getFreeLookupCount() > 0 && !admission.hasWaitingRequests();
+        boolean hasRoom = getFreeWindowSize() > 0 && !admission.hasWaitingRequests();
         return retryCount < (hasRoom ? MAX_BACKGROUND_COUNT : GUARANTEED_RETRY_COUNT);
     }
 
