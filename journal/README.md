@@ -68,6 +68,7 @@ the [manual](../docs/README.md) describes the present.
 - [relay-failover](relay-failover.md): Replacing silent relays, reports in place of probes, sessions at first use, and the size of the store.
 - [pacing](pacing.md): One rule for the poll interval, and why pacing caused none of three missed goals.
 - [live-questions](live-questions.md): A trace of where a live question waits, and the physical limit between continents.
+- [live-overload](live-overload.md): Why live questions collapsed past the capacity of the relays, and why 500 machines are slower than 59.
 - [bytes-and-threads](bytes-and-threads.md): The cost of links, streams, the relay's lookup and the load generator; JVM options that failed.
 - [lookup-path](lookup-path.md): The profile of a lookup at host and relay, three small gains, and what remains.
 - [answer-index](answer-index.md): The relay's flat index, where bundles could lie, and why results stay inside TLS.

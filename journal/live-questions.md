@@ -83,7 +83,7 @@ A mesh of 70 relays forms smaller batches than one of 8, and did not run.
 
 **Past the relays' capacity, live questions collapse.** At 336,000/s the relays' machines were 79 to 83% busy. In the better phase the hosts sent 1,970,000 questions for 1,290,000 answers, retries added 38% at the provers, and the routers changed hosts 187 times, each time to a cold cache.
 That build's client made an overload worse by such moves, which 72ddf23a limits. We also suspected the admission window, which assumes 100,000 questions a second for each event loop whenever the delay falls below 60 ms. Keeping that assumption off until the backlog has ended
-showed no clear gain in `bench relay-overload --condition live-only --networks 4000 --hosts 6 --relays 2 --relay-mbits 120 --routers 30` at 45,000/s: 63.7% and 49.9% in time against 34.9% and 54.0%, alternating. It was dropped, and the cause is open.
+showed no clear gain in `bench relay-overload --condition live-only --networks 4000 --hosts 6 --relays 2 --relay-mbits 120 --routers 30` at 45,000/s: 63.7% and 49.9% in time against 34.9% and 54.0%, alternating. It was dropped; [live-overload](live-overload.md) has the cause.
 Lookups have grants from their relays; live questions have none.
 
 ## Between continents

@@ -110,7 +110,12 @@ class LateProverTest {
             Polling.waitUntil(() -> isAskedAlone(querier, standby, lateHost, 5 * DELAY_MILLIS / 10));
 
             lateHost.filter = (relay, frame) -> List.of(frame);
-            Polling.waitUntil(() -> isAskedAlone(querier, lateHost, standby, 1));
+            Peer latePeer = querier.endpoint.peers.findPeer(lateHost.getHostIndex());
+            Polling.waitUntil(() -> {
+                // The fixture has no health monitor. Its probes would renew a round trip that a stall has inflated.
+                querier.endpoint.executeOnFirstLoop(loop -> loop.sender.probePeer(latePeer));
+                return isAskedAlone(querier, lateHost, standby, 1);
+            });
         } finally {
             delayer.shutdownNow();
         }

@@ -1,0 +1,67 @@
+# Why live questions collapsed past the relays' capacity
+
+## Problem
+
+On 59 machines, three times a load that passes left 5 to 13% of the updates in time ([live-questions](live-questions.md)). A lab of 6 hosts had not reproduced it.
+
+**Question that one machine cannot answer.** Does the fix below hold on those 59 machines, whose limit is packets and not bytes?
+
+## Method
+
+`LiveOverloadSimulation` runs the real verifiers, endpoints, relays and provers in virtual time. Each of three relays sends through one queue of limited bandwidth, and adds 3 ms. Hosts have two event loops and no standby.
+The routes are cold and need about 2.8 questions each. Every cell is one run of seed 1; a run replays exactly only under the test's class loader.
+
+**What the lab had lacked was a small share.** The collapse depends on the answers a second that one event loop can get. On the 59 machines that was a few thousand; the window's constants were made for 100,000.
+
+## Causes
+
+1. **The window could not be small enough.** Its floor of 256 is 430 ms of queue at 600 answers a second.
+2. **It reopened at once.** When the delay fell below 60 ms, the window returned to 2,500 questions, and the whole backlog went out.
+3. **Retries ignored it.** When no new path waited, up to 4,096 retries of failed routes began. A trace showed 1,360 open questions beside a window of 24.
+4. **Every late reply started a comparison of routes.** Under general congestion all replies are late. The comparisons send probes, choose detours by noise, and repeat all open questions there.
+
+Updates in time, at three times the capacity, with 12 hosts. The columns are the bytes a millisecond of each relay.
+
+| Change | 12,000: of 90,000 in 2 s | 4,000: of 37,500 in 2.5 s |
+|---|---|---|
+| None | 25,839 | 1,388 |
+| A floor of 16 alone | 9,698 | 2,162 |
+| And the window stays narrow while paths wait | 32,169 | 7,568 |
+| And retries need room in the window | 37,177 | 7,471 |
+
+The floor alone is worse in one column: it drains the queue sooner, so the bursts come more often. The reverse is why an earlier trial of the second change alone had shown no gain.
+
+With 6 hosts and colder caches, on top of those three:
+
+| Change | 6,000: of 31,500 in 1.75 s | 2,000: of 12,000 in 2 s |
+|---|---|---|
+| None | 8,584 | 2,517 |
+| No host counts as persistently late | 8,689 | 2,487 |
+| No guaranteed retries | 9,608 | 2,717 |
+| **Routes are compared only after a reply that took twice the median** (chosen) | 12,349 | 3,488 |
+
+All four changes together, as updates in time each millisecond:
+
+| Hosts; answers a second for each loop | A rate that passes | Offered | Before | After |
+|---|---|---|---|---|
+| 6; 2,500 | 6 | 18 | 2.6 | 7.2 |
+| 6; 700 | 2 | 6 | 0.3 | 1.7 |
+| 12; 600 | 5 | 13 | 0.5 | 2.7 |
+| 48; 550 | 13 | 39 | 3.1 | 9.7 |
+
+A pause of all relays for 120 ms at 80% of the capacity cost 10,107 updates before and 6,544 with the first three changes. Far below the capacity it cost 50 before, and 50 with the variant in the next section's first row.
+
+## What failed
+
+| Option | Result |
+|---|---|
+| The assumed rate grows exponentially with the unused delay | No better than the measured rate, which already grows by the ratio of target to delay. The median hid one congested relay, and a window grew to 460 |
+| A target of 50 or 35 ms in place of 70 | Up to 37% more in time. Rejected: where busy relays add 55 ms without any queue, the window would shrink to its floor after one stall and stay there |
+| The rule of twice the median also for a host's peak delay | No gain without standbys, and not measured with them |
+
+## What remains
+
+Below about 1,000 answers a second for each loop, half to four fifths of the capacity is in time. A path takes two or three rounds there, the relays' queues are uneven, and the delay spreads 30 ms around its target of 70.
+A lower target needs the delay without any queue, which a host cannot measure under batching. Grants from the relays, as for lookups, would supply it. `LiveOverloadTest` has this case as an expected failure.
+
+The first 300 ms of an overload are also lost in part, since the window assumes a high rate until the median has reached 85 ms.
