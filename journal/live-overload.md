@@ -40,7 +40,7 @@ With 6 hosts and colder caches, on top of those three:
 | No guaranteed retries | 9,608 | 2,717 |
 | **Routes are compared only after a reply that took twice the median** (chosen) | 12,349 | 3,488 |
 
-All four changes together, as updates in time each millisecond:
+All four changes together, with the peak rule below that was then dropped, as updates in time each millisecond:
 
 | Hosts; answers a second for each loop | A rate that passes | Offered | Before | After |
 |---|---|---|---|---|
@@ -49,14 +49,45 @@ All four changes together, as updates in time each millisecond:
 | 12; 600 | 5 | 13 | 0.5 | 2.7 |
 | 48; 550 | 13 | 39 | 3.1 | 9.7 |
 
-A pause of all relays for 120 ms at 80% of the capacity cost 10,107 updates before and 6,544 with the first three changes. Far below the capacity it cost 50 before, and 50 with the variant in the next section's first row.
+A pause of all relays for 120 ms at 80% of the capacity cost 10,107 updates before and 6,544 with the first three changes and a target of 60 ms. Far below the capacity it cost 50 before, and 50 with the variant in the next section's first row.
+
+## On 59 machines
+
+48 hosts of 2 cores and 8 relays of 3, 40,000 networks with a standby and without sealing, 1,500-byte packets. `mass-reset --condition live-only` for 4 s, with cold verifiers, in the table's order. No verdict was wrong.
+
+| Updates/s | In time | Earlier build, on other machines | p50, p99 ms | Misses in the first second | Questions at provers for each one sent |
+|---|---|---|---|---|---|
+| 34,000, the first traffic | 99.855% | 99.999% | 21, 125 | 100% | 1.02 |
+| 112,000 | 98.59% | 99.979%, 100% | 34, 186 | 65% | 1.03 |
+| **336,000** | **95.5%** | 13.1%, 4.7% | 47, 198 | 94% | 1.03; earlier 1.38, 1.33 |
+| 112,000 | 99.970% | | 29, 119 | 41% | 1.01 |
+| 200,000 | 99.70% | | 32, 137 | 91% | 1.01 |
+| **336,000** | **96.4%** | | 43, 204 | 92% | 1.03 |
+
+**The earlier build did not run on these machines,** and it also had an earlier client, so the gain is not this change's alone. The hypervisor withheld 14 to 18% of the time, against 2 to 4% then, which may explain the worse rows at low rates.
+After its first second, 336,000/s had 99.6% in time. So that rate is about the capacity, and **three times the capacity has run only in the simulation.**
+
+## Why 500 machines take 45 ms
+
+This is inferred and not fixed. A round passes four polls of relays, and a loop's poll interval follows its busy share.
+
+| | Peers of a relay | Relay loops busy, with waits for a core | Interval by the rule | Median |
+|---|---|---|---|---|
+| 59 machines, 112,000/s | 7 | 61% | 4.3 ms | 23 to 24 ms |
+| 500 machines, 1,000,000/s: the same updates for each relay | 69 | 75% | 5.6 ms | 79 ms |
+
+The intervals explain only about 3 ms of that, and the lookups that missed first 3 to 5. At 300,000/s a link between two of 70 relays carries about one message in 5 ms each way, so nearly every message is a packet of its own at each hop, in tunnels that run on the relays' cores.
+That run also followed an overload, began with every pair's key agreement, and had 94 to 98% of its misses in the first two seconds, where the four causes above apply.
+`bench relays` with 6 hosts and 1,500 questions/s for each relay had a median of 3.2 to 3.5 ms with 4 relays and 22.5 ms with 20, at 3 to 4.5 TCP segments a question. Both ran on 10 cores, so the second also had less CPU time for each process, and this separates nothing.
+
+**The goals of 15 ms, and of 99.9% at 1,000,000/s on 500 machines, stay missed.** The next experiment is 70 relays with few hosts. If the mesh is the cause, hosts should prefer the same few pairs of relays, so that messages share packets.
 
 ## What failed
 
 | Option | Result |
 |---|---|
 | The assumed rate grows exponentially with the unused delay | No better than the measured rate, which already grows by the ratio of target to delay. The median hid one congested relay, and a window grew to 460 |
-| A target of 50 or 35 ms in place of 70 | Up to 37% more in time. Rejected: where busy relays add 55 ms without any queue, the window would shrink to its floor after one stall and stay there |
+| A target of 50 or 35 ms in place of 70 | Up to about 40% more in time. Rejected: where busy relays add 55 ms without any queue, the window would shrink to its floor after one stall and stay there |
 | The rule of twice the median also for a host's peak delay | No gain without standbys, and not measured with them |
 
 ## What remains

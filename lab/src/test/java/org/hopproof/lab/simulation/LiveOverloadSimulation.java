@@ -3,16 +3,14 @@ package org.hopproof.lab.simulation;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.hopproof.core.Labels;
 import org.hopproof.core.path.Update;
-import org.hopproof.lab.cluster.LinkToken;
 import org.hopproof.core.verdict.Result;
+import org.hopproof.lab.cluster.LinkToken;
 import org.hopproof.lab.topology.RoutePlanner;
-import org.hopproof.lab.topology.Topology;
 import org.hopproof.lab.topology.TopologyGenerator;
 import org.hopproof.lab.topology.TrafficPatterns;
 import org.hopproof.lab.topology.UpdatePlan;
@@ -49,7 +47,13 @@ public final class LiveOverloadSimulation {
      * @param relayDelayMillis what a relay adds to each message, like its batching
      */
     public static Map<String, Integer> countOutcomes(
-            int seed, int hostCount, int relayBytesPerMilli, int relayDelayMillis, int updatesPerMilli, int durationMillis, Path directory)
+            int seed,
+            int hostCount,
+            int relayBytesPerMilli,
+            int relayDelayMillis,
+            int updatesPerMilli,
+            int durationMillis,
+            Path directory)
             throws IOException {
         SeededRandom.seedCurrentThread(~seed);
         try (SimulatedCluster cluster = new SimulatedCluster(
@@ -68,7 +72,8 @@ public final class LiveOverloadSimulation {
     private Map<String, Integer> announceTables(int seed, int durationMillis) {
         UpdatePlan plan = new TrafficPatterns(new RoutePlanner(cluster.topology, seed, 0.1))
                 .planResets(IntStream.range(0, NETWORK_COUNT).toArray(), sendMillis.length / NETWORK_COUNT + 1);
-        LinkTokenSource tokens = (asn, neighbor) -> new LinkToken(cluster.findLinkToken(asn, neighbor).firstHalf(), 0);
+        LinkTokenSource tokens = (asn, neighbor) ->
+                new LinkToken(cluster.findLinkToken(asn, neighbor).firstHalf(), 0);
         for (int index = 0; index < sendMillis.length; index++) {
             int routeId = index;
             int asn = plan.getVerifier(index);
@@ -76,18 +81,22 @@ public final class LiveOverloadSimulation {
             plan.readUpdate(index, update);
             tokens.attachTokens(asn, update);
             simulator.scheduleAction(
-                    (int) ((long) durationMillis * index / sendMillis.length), () -> announceRoute(asn, routeId, update));
+                    (int) ((long) durationMillis * index / sendMillis.length),
+                    () -> announceRoute(asn, routeId, update));
         }
         simulator.advanceTime(durationMillis + DEADLINE_MILLIS);
-        counts.put("questions", cluster.hosts.stream().mapToInt(host -> host.questionCount).sum());
+        counts.put(
+                "questions",
+                cluster.hosts.stream().mapToInt(host -> host.questionCount).sum());
         return counts;
     }
 
     private void announceRoute(int asn, int routeId, Update update) {
-        Router router = routers.computeIfAbsent(routeId / NETWORK_COUNT / TABLE_SIZE * NETWORK_COUNT + routeId % NETWORK_COUNT, unused -> {
-            Verifier verifier = cluster.getHost(asn).createVerifier(asn);
-            return new Router(verifier, verifier.openSession(this::countResult));
-        });
+        Router router = routers.computeIfAbsent(
+                routeId / NETWORK_COUNT / TABLE_SIZE * NETWORK_COUNT + routeId % NETWORK_COUNT, unused -> {
+                    Verifier verifier = cluster.getHost(asn).createVerifier(asn);
+                    return new Router(verifier, verifier.openSession(this::countResult));
+                });
         sendMillis[routeId] = simulator.getNowMillis();
         long arrivalNanos = simulator.getMonotonicNanos();
         router.verifier.getEventLoop().execute(() -> {
@@ -99,6 +108,9 @@ public final class LiveOverloadSimulation {
 
     private void countResult(long routeId, Result result) {
         boolean isLate = simulator.getNowMillis() - sendMillis[(int) routeId] > DEADLINE_MILLIS;
-        counts.merge(isLate ? "late" : result.verdict.isDecided() ? "timely" : Labels.format(result.reason), 1, Integer::sum);
+        counts.merge(
+                isLate ? "late" : result.verdict.isDecided() ? "timely" : Labels.format(result.reason),
+                1,
+                Integer::sum);
     }
 }

@@ -51,7 +51,9 @@ final class SimulatedChannel extends AbstractChannel {
     private void sendSegment(int byteCount, Runnable delivery) {
         if (!eventLoop().isShutdown() || localMachine.resetsConnectionsOnCrash) {
             Simulator simulator = localMachine.simulator;
-            int delayMillis = localMachine.queueSegment(byteCount) + localMachine.drawDelayMillis() + remoteMachine.drawDelayMillis();
+            int delayMillis = localMachine.queueSegment(byteCount)
+                    + localMachine.drawDelayMillis()
+                    + remoteMachine.drawDelayMillis();
             sentSegments.add(new Segment(simulator.getNowMillis() + delayMillis, delivery));
             simulator.addSendingChannel(this);
         }

@@ -24,7 +24,8 @@ final class SimulatedCluster implements AutoCloseable {
         this(topology, seed, isSealing, HOST_COUNT, directory);
     }
 
-    SimulatedCluster(Topology topology, long seed, boolean isSealing, int hostCount, Path directory) throws IOException {
+    SimulatedCluster(Topology topology, long seed, boolean isSealing, int hostCount, Path directory)
+            throws IOException {
         this.topology = topology;
         simulator = new Simulator(seed);
         InMemoryLog log = new InMemoryLog();

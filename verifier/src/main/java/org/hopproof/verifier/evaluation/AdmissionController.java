@@ -94,7 +94,8 @@ final class AdmissionController {
         long elapsedMillis = nowMillis - progressMillis;
         double spanMillis = roundTripMillis + TARGET_DELAY_MILLIS;
         congestionMillis = delayMillis >= FAST_DELAY_MILLIS || hasWaitingRequests() ? nowMillis : congestionMillis;
-        isTransportSlow = delayMillis >= SLOW_DELAY_MILLIS || (isTransportSlow && nowMillis - congestionMillis <= spanMillis);
+        isTransportSlow =
+                delayMillis >= SLOW_DELAY_MILLIS || (isTransportSlow && nowMillis - congestionMillis <= spanMillis);
         if (elapsedMillis > spanMillis || recentAnswerCount == 0) {
             // The time before the first answer of a burst says nothing about its rate.
             recentAnswerCount = endedQuestionCount == progressCount ? 0 : 1;
