@@ -64,9 +64,6 @@ final class Repeater {
 
     private static final int SWITCH_SCORE = 4 * WIN_SCORE;
 
-    /** A host with more is stalled: it is paused or cut off. One at three times its capacity has two or three. */
-    private static final int MAX_FAILURES_PER_SUCCESS = 8;
-
     private static final int MAX_SCANNED_SLOTS = 16_384;
 
     /** The moves in a tick after a request of this session was overdue or refused. */
@@ -84,6 +81,10 @@ final class Repeater {
     private final FailoverListener listener;
     private final FailoverScheduler scheduler;
     private final RepeatBudget budget = new RepeatBudget();
+
+    /** Of the preferred host. */
+    private final StallDetector stall = new StallDetector();
+
     private final RetainedRequests requests = new RetainedRequests();
     private final Timeline recentRequests = new Timeline();
     private final Timeline overdueRequests = new Timeline();
@@ -96,10 +97,6 @@ final class Repeater {
     private int preferredHost;
     private int switchScore;
 
-    /** The preferred host's requests that were overdue or inconclusive, and its conclusive results. Both halve with each tick. */
-    private double recentFailureCount;
-
-    private double recentSuccessCount;
     private int scanSlot;
     private int scanLimit;
     private int remainingScanCount;
@@ -223,7 +220,7 @@ final class Repeater {
     private void switchHost(int host) {
         preferredHost = host;
         switchScore = 0;
-        recentFailureCount = 0;
+        stall.clear();
         scheduler.switchCount++;
     }
 
@@ -239,20 +236,18 @@ final class Repeater {
         int host = Integer.bitCount(request.sentMask) == 1 && getAgeTicks(request) < DEADLINE_TICKS
                 ? findOtherHost(request.sentMask)
                 : NONE;
-        if (host == NONE || !mayRelieve(host) || !budget.takeRepetition(scheduler.tick)) {
+        // The requests at a host that the session has left get no further help from a switch.
+        boolean acceptsBacklog = stall.isStalled() || host == preferredHost;
+        if (host == NONE || !mayRelieve(host, acceptsBacklog) || !budget.takeRepetition(scheduler.tick)) {
             return NONE;
         }
         scheduler.repetitionCount++;
         return host;
     }
 
-    /**
-     * Returns whether {@code host} may take work from another. That work meets a cold cache, and so costs about three
-     * times as much. A host with a backlog therefore relieves only one that has stalled, or that the session has left.
-     */
-    private boolean mayRelieve(int host) {
-        boolean isStalled = recentFailureCount > MAX_FAILURES_PER_SUCCESS * recentSuccessCount;
-        HostLoad maxLoad = isStalled || host == preferredHost ? HostLoad.BACKLOGGED : HostLoad.NORMAL;
+    /** Returns whether {@code host} may take work from another. That work meets a cold cache, and so costs up to three times as much. */
+    private boolean mayRelieve(int host, boolean acceptsBacklog) {
+        HostLoad maxLoad = acceptsBacklog ? HostLoad.BACKLOGGED : HostLoad.NORMAL;
         return hosts[host].getState() == HostState.SERVING
                 && hosts[host].getLoad().compareTo(maxLoad) <= 0;
     }
@@ -265,9 +260,12 @@ final class Repeater {
     void handleResult(int host, long id, Result result) {
         Request request = requests.findRequest(id);
         if (host == preferredHost && isConclusive(result)) {
-            recentSuccessCount++;
-        } else if (host == preferredHost && request != null && getAgeTicks(request) < OVERDUE_TICKS) {
-            recentFailureCount++;
+            stall.recordConclusiveResult();
+        } else if (host == preferredHost
+                && result.reason != Reason.OVERLOADED
+                && request != null
+                && getAgeTicks(request) < OVERDUE_TICKS) {
+            stall.recordFailure();
         }
         if (request != null) {
             request.pendingMask &= ~(1 << host);
@@ -365,9 +363,15 @@ final class Repeater {
         boolean isPrompt = getAgeTicks(request) < OVERDUE_TICKS;
         int change = !isRepeated ? (isPrompt ? -1 : 0) : host != preferredHost ? WIN_SCORE : -WIN_SCORE;
         switchScore = Math.max(0, Math.min(SWITCH_SCORE, switchScore + change));
-        if (change > 0 && switchScore == SWITCH_SCORE && mayRelieve(host) && budget.takeSwitch(scheduler.tick)) {
+        if (change > 0 && switchScore == SWITCH_SCORE && isMuchBetter(host) && budget.takeSwitch(scheduler.tick)) {
             switchHost(host);
         }
+    }
+
+    /** A host that is only slow keeps its sessions, or those of equally loaded hosts would change places. */
+    private boolean isMuchBetter(int host) {
+        boolean hasStalled = stall.hasRecentStall();
+        return (hasStalled || hosts[preferredHost].getLoad() == HostLoad.REFUSING) && mayRelieve(host, hasStalled);
     }
 
     private void completeRequest(Request request, int host, Result result) {
@@ -441,9 +445,12 @@ final class Repeater {
     }
 
     void advanceTick() {
+        stall.beginTick();
         for (Request request; (request = recentRequests.pollRequest(scheduler.tick - OVERDUE_TICKS)) != null; ) {
             overdueRequests.addRequest(request);
-            recentFailureCount += request.firstHost == preferredHost ? 1 : 0;
+            if (request.firstHost == preferredHost) {
+                stall.recordOverdueRequest();
+            }
             isCongested = true;
             repeatRequest(request);
         }
@@ -456,8 +463,7 @@ final class Repeater {
                 completeRequest(request, request.heldHost, request.heldResult);
             }
         }
-        recentFailureCount /= 2;
-        recentSuccessCount /= 2;
+        stall.endTick();
         if (remainingGraceTicks > 0 && --remainingGraceTicks == 0) {
             endLostVerdicts();
         }

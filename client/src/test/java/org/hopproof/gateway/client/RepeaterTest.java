@@ -157,7 +157,10 @@ class RepeaterTest implements FailoverListener {
             case "killed" -> failed.setState(HostState.DOWN);
             case "cut off" -> failed.reason = Reason.UNREACHABLE;
             case "slow" -> failed.delayMillis = 150;
-            case "overloaded" -> failed.reason = Reason.OVERLOADED;
+            case "overloaded" -> {
+                failed.reason = Reason.OVERLOADED;
+                failed.load = HostLoad.REFUSING;
+            }
             default -> failed.isPaused = true;
         }
         runFor(600, 10);
@@ -206,6 +209,18 @@ class RepeaterTest implements FailoverListener {
         assertRoutesAreWatched();
     }
 
+    /** As when the client defers a run of routes. */
+    @Test
+    void refusalsAreNoStall() {
+        startHosts(2);
+        hosts.get(1).load = HostLoad.BACKLOGGED;
+        runFor(500, 10);
+        hosts.get(0).reason = Reason.OVERLOADED;
+        runFor(100, 10);
+
+        assertThat(hosts.get(1).requestCount).isZero();
+    }
+
     @Test
     void refusingStandbyGetsNothingUntilTheFirstHostStopsServing() {
         startHosts(2);
@@ -230,6 +245,7 @@ class RepeaterTest implements FailoverListener {
                 SimulatedHost host = hosts.get(index);
                 boolean isFlooded = host.requestCount - earlierCounts[index] > 50;
                 host.delayMillis = isFlooded ? Math.min(80, host.delayMillis + 10) : 5;
+                host.load = host.delayMillis == 80 ? HostLoad.REFUSING : HostLoad.NORMAL;
             }
         }
 
@@ -254,8 +270,9 @@ class RepeaterTest implements FailoverListener {
         startHosts(2);
         hosts.get(1).load = HostLoad.BACKLOGGED;
         runFor(500, 10);
+        hosts.get(0).delayMillis = 90;
         for (int step = 0; step < 600; step++) {
-            hosts.get(0).reason = step % 20 == 0 ? Reason.NONE : Reason.OVERLOADED;
+            hosts.get(0).reason = step % 20 == 0 ? Reason.NONE : Reason.TIMEOUT;
             runFor(1, 10);
         }
 

@@ -14,7 +14,7 @@ final class LoadMeter {
     private static final long BACKLOG_HOLD_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
     /** Longer, because a client that has slowed down causes refusals only now and then. */
-    private static final long REFUSAL_HOLD_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+    private static final long REFUSAL_HOLD_NANOS = TimeUnit.MILLISECONDS.toNanos(1_000);
 
     /** Fewer late or refused requests in an interval are those of a failed prover, and say nothing about this host. */
     private static final int MIN_COUNT = 16;

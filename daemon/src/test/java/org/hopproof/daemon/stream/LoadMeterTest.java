@@ -41,13 +41,13 @@ class LoadMeterTest {
         assertThat(riseCount).isEqualTo(2);
 
         runFor(90, 0, 100, 0);
-        assertThat(runFor(500, 50, 50, 0)).isEqualTo(HostLoad.NORMAL);
+        assertThat(runFor(1_000, 50, 50, 0)).isEqualTo(HostLoad.NORMAL);
     }
 
     @Test
     void oldRefusalsDoNotCountAtTheNextRequest() {
         runFor(20, 100, 0, 100);
-        nowNanos += TimeUnit.SECONDS.toNanos(1);
+        nowNanos += TimeUnit.SECONDS.toNanos(2);
 
         assertThat(runFor(1, 1, 1, 0)).isEqualTo(HostLoad.NORMAL);
     }
