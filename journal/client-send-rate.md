@@ -77,3 +77,56 @@ Below the capacity the whole host took 1.31 µs a route at 900,000/s and 1.40 to
 
 **One run lost routes.** On e7bac593, before the window, a cold flood of 1,300,000/s on a machine whose virtual CPUs waited 112 s left 127,587 of 2,592,150 refused routes without a verdict. Two further runs lost none, and no log was kept.
 The benchmark also counts as lost what the client refuses past 64 MiB unsent, which is not watched, and the routes of a closed connection. We did not find out whether it was either.
+
+## What the collapse was
+
+The section above blamed the late signal, and said that the rest needed a new protocol. A timeline of each 100 ms, and of each session's window, showed four causes. None needed one.
+
+| Cause | How it showed | Change |
+|---|---|---|
+| The client copied each deferred route, 290 bytes, into fresh memory. A page fault takes 3 µs on these VMs, and a flood of 6,000,000/s needs 5 GB | The generator was 4.0 to 4.4 s behind its schedule, and the host used half a core | A listener that is a `RouteSource` supplies the route again, and the client keeps 12 bytes. The lag fell to 26 ms |
+| The first refusal came after 155 ms. The node then served nothing for 200 ms, while it refused what had been sent by then | The first 400 to 500 ms of each flood had nothing in time | A loop refuses its longest queues on arrival from 131,072 waiting requests, which is more than it can begin in time. The signal comes after 50 to 60 ms, and the queue is still served |
+| Each session had its own trigger and its own 2,048 routes, which refusals did not narrow. 100 cold sessions stayed below the trigger, or got their refusals back as room | The cold flood of 2,500,000/s kept 15,000/s | The trigger and the base window belong to the connection, and each refusal takes one from that window |
+| Deferred routes were sent whenever few were unanswered, and took time from new ones | [repeated-updates.md](repeated-updates.md#the-host-reports-its-load) | They get under 1% while new routes are deferred or the host says that it refuses |
+
+`bench host-overload --hosts 2 --flood table` for 3 s, on 10 reserved cores of a machine with a load of 40 to 160. Each row is one run, so only large differences count. Rates are thousands a second.
+
+| Step | Networks | Offered | In time | In the first 400 ms | Generator's lag, ms | Routes lost |
+|---|---|---|---|---|---|---|
+| f5af96fc | 3,000 | 3,000 | 125 | | 4,410 | 0 |
+| | | 6,000 | 0.6 | | 4,020 | **829,591** |
+| Ids only, and the connection's trigger | 2,000 | 2,700 | 396 | 13 | 26 | 0 |
+| | 1,500 | 2,400 | 510 | 52 | 21 | 0 |
+| And the limit on waiting requests | 1,500 | 2,400 | 824 | 880 | 6 | 0 |
+
+The first two causes were measured by themselves, as above. The other two changes were not timed apart.
+
+| Option | Why not |
+|---|---|
+| A credit in the protocol, or a window from the first update with a queue in the client | It acts on every load. After a collection of 80 ms the window has shrunk, and a host near its capacity starves when it must catch up. The limit on waiting requests does nothing below the capacity |
+| The heartbeat's backlog flag as the trigger | A reset that passes raises it too, in its first 100 ms |
+| Refusing by the expected wait | The rate of a cold start says little about the next 100 ms |
+
+**The benchmark had a fault of its own.** After a table it offered half of the lowest rate as cold traffic, 400,000/s, which is an overload too. That was the small routers' last misses and the low share "after". It now offers a sixteenth.
+Its flooded host has 111 connected networks, so the table's router stays on one loop, and the capacity here is that of 1.2 to 1.4 cores.
+
+### The lost routes
+
+The run of 6,000,000/s above lost 829,591 routes, and a reading explains it. Refused frames fill the node's quarter of the heap, so it stops reading. The client reaches its 64 MiB unsent, and refused each further
+announcement with a text, without keeping it. The benchmark counts those as refused and waits for a verdict that nobody owes. We infer the same for the earlier 127,587: that flood had 750 MB of refused frames and a starved host, but no log was kept.
+
+New routes past 64 MiB are now deferred like those beyond the window; `StreamClientTest` has the case. A replacement of a route, or one past the client's memory, is still refused with the text.
+The seeded simulation could not have found this, because it takes that refusal as the end of the route, as the reference said.
+
+### A cold flood
+
+With all four changes, 100 cold routers, 6,000 networks and floods of 2 s, on the same reserved cores. One run, with no wrong verdict and no route lost:
+
+| Offered, thousands/s | In time | Small routers, % | Normal load after 1 s, % | Last refused route decided, s after the flood |
+|---|---|---|---|---|
+| 150 | 150 | 100 | 100 | |
+| 300 | 191 | 100 | 100 | 2.2 |
+| 900 | 364 | 100 | 100 | 2.8 |
+| 3,000 | 324 | 100 | **98.4** | 7.5 |
+
+The rate rises past the capacity because a router then repeats its 6,000 origins, and more links are cached.

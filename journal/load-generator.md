@@ -78,3 +78,21 @@ There is no barrier before later phases, because a partition would block it.
 The generator now takes an eighth of the cores as threads, and a quarter above 760,000 updates/s for each. On 32 cores, in phases of 4,000,000 and 5,000,000 updates, 4 threads took 3.7 and
 4.1 CPU seconds and 8 took 5.1 and 5.3 ([one lab each](jit-warm-up.md#with-the-verifier-on-flat-arrays), the first with longer poll intervals in the hosts). That is 2.1 cores at 2,500,000/s.
 One thread sent a `question-flood` of 625,000 updates in 1 s, a quarter of the goal, in 0.56 CPU seconds.
+
+## On a machine of 2 cores
+
+A worker has no optimizing compiler, and shares its cores with the host. On 48 hosts at 46,000 updates/s each, it took 8 µs an update, over half as much as the host, and on the slowest machines it fell seconds behind.
+
+| Finding | Change | Gain |
+|---|---|---|
+| 40% of its thread checked citations, because the limit of 50,000 a second was meant for 32 cores | 2,000 a second for each core. Every verdict is still checked | With the next row, 70 CPU s for 8,800,000 updates became 41 s for 8,000,000, on two different clusters |
+| The host's threads took its core | `benchmarks/deployment` raises its priority, as a router has a machine of its own. The host loses that time | Not measured apart |
+| A hash table had an entry for each route, for the standby | A run whose ids ascend is searched instead | Not measured apart |
+| Three quarters of the planning offered each origin's route to all peers of its providers | Peer routes are resolved on demand, with a bit set for each network of 64 or more peers | 235,000 routes of 100,000 networks: 19.5 to 2.0 CPU s for 5 verifiers, and 19.8 to 3.7 s for 200, with the same hash of all paths |
+
+The last row corrects "Small machines" above: scanning the peers would not help, but a bit test for each of the origin's 30 or so providers does.
+
+**The optimizing compiler is still worse there.** With it the workers compiled for 85, 32 and 45 s in three phases, and took 99, 72 and 85 CPU s against 54, 70 and 81.
+
+**On 32 cores nothing was cut.** In a profile of `mass-reset` with 20,000 networks, the stream's loops were 5.4% of the hosts' samples, over a quarter of it in system calls. Decoding updates was 1.3%, and matching and encoding results 2.1%.
+The generator took 0.6 to 0.7 µs an update there, and 1.0 µs at 3,200,000/s. Halving both would gain under a tenth of the rate, and needs a protocol that sends each link token once.

@@ -35,3 +35,11 @@ So the first attempt did not repeat on an idle machine. Its report was lost, and
 
 A wrong guess: we expected the largest network on a third of the routes. It is on a tenth, so the failure lasts half a second at the default rate, and it needs few questions,
 because the routers already know most links of their backup paths. The cold `mass-reset` remains the harder load.
+
+## The failure on many machines
+
+On 500 machines the failure lasted 84 ms, and the report called 2.4 and 3.6% of its path hunting late, with a highest latency of 86 ms. The rounds followed each other within 30 ms, so a round replaced routes that still
+awaited their verdicts. The node refuses those without a reason, and the report took every result without a reason for a late verdict.
+
+Such a miss is now called `replaced`. Leaving it out of the count was rejected, since a refusal is a miss everywhere else. The rounds are 200 ms apart instead, which is still far less than a router's advertisement interval.
+The tables have at least 250,000 routes for each host. On 48 hosts at 600,000/s, 12,000,000 routes were loaded with 99.999% in time, and the failure's 2,620,000 announcements took 4.9 s, all in time.

@@ -85,3 +85,37 @@ most of which are link tokens; a session's dictionary of tokens would cut that a
 ## The host reports its load
 
 **Question for many machines.** With the load in the heartbeat, does an overload keep the rate of a client that never repeats, and do the routers of failed hosts still keep 99.9%?
+
+A client cannot measure its standby. The sessions share a host equally, so an overloaded one answers a few repetitions at once. The heartbeat now says whether the host is *backlogged* (its results are over 30 ms behind)
+or *refusing*, and a rise is sent at once. That replaced the budget's suspension, its probes and the rule of prompt wins.
+
+Three clusters of 48 hosts of 2 cores, with 40,000 networks, `mass-reset` for 3 or 4 s and no wrong verdict. Compare within a column; each figure is one phase. The hypervisor withheld 6 to 12% of the time in C, 3 to 9% in D and 10 to 18% in E.
+Only D alternated its variants. "Never" is the same client without repetitions.
+
+| In 200 ms, %, past the capacity | C: 4,500,000/s | D: 4,500,000/s | E: 5,000,000/s | Repeated, % | Switches |
+|---|---|---|---|---|---|
+| Never | 60, 63 | 77, 84, 85 | 58, 55 | 0 | 0 |
+| 094eb9d6, without the flags | **37, 43** | | | 5.5 to 6.0 | 1,170 to 1,380 |
+| 4: the flags; a backlogged host relieves one that is silent for 50 ms | 46, 54 | | | 0.9 to 1.4 | 120 to 165 |
+| 5: deferred routes wait; a stall is eight failures or refusals for each result | | **65, 72, 70** | | 5.8 to 6.2 | 1,140 to 1,320 |
+| 6: refusals are no stall; only a stall of 50 ms more switches to a backlogged host | | | 44, 46 | 2.5 to 3.1 | 76 to 79 |
+| 6, with the backlog flag held for 1 s | | | 47, 42 | 2.1 to 2.3 | 44 to 71 |
+| 6, switching only during a stall | | | **54, 54** | 2.8 to 3.4 | 43 to 54 |
+
+| The failed hosts' routers in 200 ms, %, at 1,000,000/s | 4 (C) | 5 (D) | 6 (E) |
+|---|---|---|---|
+| Paused | 99.997 | | |
+| Cut off | **98.0** | **99.56** | **99.87** |
+| Throttled | 100 for three hosts; the fourth's generator stalled | **99.81** | **96.3** |
+
+- **Version 4 took a host that is cut off for a live one,** because it still answers from its cache and refuses.
+- **Version 5 was a wrong guess.** It counted refusals, and the client's own deferrals come in runs, so every overloaded host looked stalled.
+- **A session that had switched kept sending its deferred routes to its first host,** where they got an equal share although they were late. We read that from the code and from 4.5% of a generator's profile; D did not isolate it.
+- **Version 6 could not leave a throttled host,** whose stalls are all short, once its own repetitions had backlogged the standby.
+- Below the capacity, at 2,200,000/s in E, "never" had 96.5%, version 6 had 96.2% with 264 switches, and switching only during a stall 96.9% with 102. The slowest machines decided all three.
+
+**Version 7, the present one,** switches only from a host that has stalled within 120 ms, or that refuses while the other is not even backlogged. It combines the last row with version 5's short stalls,
+and did not run on these clusters; the final run on 500 machines is its first. It gives up a host that is evenly slow and refuses nothing.
+
+**What stands in the way.** In the best variant repetitions still cost an overload about 5% of its rate, which is within the noise of E, and in version 6 a fifth. We did not trace the 3% that are still repeated.
+The suspects are the first 90 ms, before any flag is up, and hosts that the hypervisor really stalls. Each meets a cold cache at the standby.
