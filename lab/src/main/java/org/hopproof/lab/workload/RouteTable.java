@@ -4,7 +4,7 @@ import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.IdentityHashMap;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.hopproof.core.path.Update;
@@ -21,7 +21,7 @@ final class RouteTable {
     private final Long2LongOpenHashMap entries = new Long2LongOpenHashMap(0);
 
     private final List<EncodedUpdates> runs = new ArrayList<>();
-    private final Map<EncodedUpdates, Integer> runIndices = new IdentityHashMap<>(1);
+    private final Map<EncodedUpdates, Integer> runIndices = new HashMap<>();
 
     /** The routes without an entry: the first id of each range, in ascending order, and the run that has it. */
     private final LongArrayList rangeStarts = new LongArrayList();
