@@ -70,7 +70,7 @@ public final class PathEncoder {
     }
 
     /**
-     * The usual case of {@link #encodeAnyPath}, at half of its instructions. Returns false if two networks share a hash, or a
+     * The usual case of {@link #encodeAnyPath}, with fewer instructions. Returns false if two networks share a hash, or a
      * half has several candidates.
      */
     private boolean encodePlainPath(NormalizedPath path, Update update) {
