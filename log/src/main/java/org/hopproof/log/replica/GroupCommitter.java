@@ -97,11 +97,7 @@ final class GroupCommitter implements AutoCloseable {
         isPaused = true;
         thread.schedule(
                 this::resumeReplication,
-                entry.isEmpty()
-                        ? LIMITED_INTERVAL_NANOS
-                        : Math.max(
-                                INTERVAL_NANOS_PER_ASN * directory.getSize(),
-                                INTERVAL_NANOS_PER_HOST * directory.getHostCount()),
+                entry.isEmpty() ? LIMITED_INTERVAL_NANOS : computeIntervalNanos(directory, entry),
                 TimeUnit.NANOSECONDS);
         if (!entry.isEmpty()) {
             uncommittedCount++;
@@ -111,6 +107,16 @@ final class GroupCommitter implements AutoCloseable {
                             .toList()))
                     .whenCompleteAsync((results, failure) -> completeEntry(entry, results, failure), thread);
         }
+    }
+
+    /** A full entry shows a backlog, whose rate the interval for hosts must not limit. */
+    private static long computeIntervalNanos(Directory directory, List<ProposalQueue.Waiting> entry) {
+        long length = entry.stream()
+                .mapToLong(waiting -> waiting.proposal.requests().length)
+                .sum();
+        return Math.max(
+                INTERVAL_NANOS_PER_ASN * directory.getSize(),
+                length >= ProposalQueue.TARGET_ENTRY_LENGTH ? 0 : INTERVAL_NANOS_PER_HOST * directory.getHostCount());
     }
 
     private void resumeReplication() {
