@@ -207,9 +207,10 @@ class ClientServiceTest {
         for (int epoch = 1; epoch <= 1500; epoch++) {
             commands.add(Commands.commit(directory, ASN, keys, epoch, 100_001, new byte[32]));
         }
+        // A batch that the client repeats after a timeout is a duplicate. A commit out of order would be rejected.
         assertThat(group.getOperator().append(commands).join())
                 .hasSameSizeAs(commands)
-                .containsOnly(Outcome.APPLIED);
+                .allMatch(Outcome::isAccepted);
 
         Directory synced = connectHost(Map.of(ASN, keys)).sync(directory).join();
         assertThat(synced.getEpoch(0)).isEqualTo(1500);
