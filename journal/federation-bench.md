@@ -161,12 +161,21 @@ The periodic collection does not return it, since G1 skips that while young coll
 | No probes after a restart, which costs nobody else anything | A host of over 16 probes only itself ([relay-failover](relay-failover.md)) | No probes. **Missed:** every host gets 85 bytes |
 | No probes of a dead relay | `EndpointTest.roundTripsComeFromTheRelaysReportsAndAStoppedRelayGetsNoProbe` | Holds |
 | Hosts stay spread over the replicas | `ReplicaSelectorTest.rollingRestartLeavesTheClientsSpread`, `HeadReadSimulationTest` | Holds |
-| Decided again within 2 s after both relays die | `RelaySelectorTest`, `HostTransportTest`, OUT_OWN | Holds for closed ports. Hung relays of a large federation take up to 11 s in the 100 s after a start or an overload |
-| A host that loses only the log notices nothing | `HeadReadSimulationTest.hostsStayFreshWithoutAPathToTheLogWhileOneRelayLies`, OUT_LOG | |
-| A hub that commits without its relays costs others nothing | OUT_HUB | |
+| Decided again within 2 s after both relays die | `RelaySelectorTest`, `HostTransportTest` and the outage script: 38, 70 and 100% in the first three seconds | Holds for closed ports. Hung relays of a large federation take up to 11 s in the 100 s after a start or an overload |
+| A host that loses only the log notices nothing | `HeadReadSimulationTest.hostsStayFreshWithoutAPathToTheLogWhileOneRelayLies`, and the outage script: 100% throughout | Holds, unless its own record changes meanwhile, which needs a direct read |
+| A hub that commits without its relays costs others nothing | The outage script: no route unknown | Holds |
 | 4 of 5 replicas resume | `ResumeTest.fourOfFiveResumeByThemselvesAlthoughOneDiskIsOld` | Holds |
 | Sessions and held rejections outlast a log outage | [17,000,000 routes](held-rejections.md), `NodeFaultTest` | Holds |
 | P3 and P4 against lying relays | `HeadReadSimulationTest`, and the promise check's `LyingRelays` | Holds |
 | Phases 2 to 5 at 100,000 | [The table](time-table-federation.md) | Hold |
 | Phase 1 in 2 minutes | The same | Holds at 20,000. **Missed** at 100,000: 41.8% and 99.92% |
 | Each host's cost does not grow | The same | It falls at replicas. **Missed** at relays: 41 to 46% more for five times the hosts |
+
+The nine outage scripts that were written for 0.4.0 ran once each, at a load average of about 100, and none had a wrong verdict. Five passed as they are: the loss of all relays, of a host's own, a commit without relays, a rebooted majority and a returning standby.
+
+| Script | Result |
+|---|---|
+| A host without the log | Its rule `log-*` now cuts off the relays too. It passed with the replicas named one by one |
+| A log outage | It does not know `leak_held`. With that flag, no proven leak got through |
+| The same with BIRD | Not run to its end: it waits for a rejection over BGP, and the tutorial now uses import filters. `NodeFaultTest` checks holds on real routers |
+| A lost disk | Two of three cases passed. In the third it runs 0.4.0's remedy, `rotate all`, after which routes with the old tokens ran out of budget: 13% were decided, against 100% just before it |
