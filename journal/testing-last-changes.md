@@ -76,3 +76,15 @@ The reproductions of a failed and of a hung data disk pass on real processes at 
 
 Each round of the last run made 60,000 random changes to 20,000 prefixes and one to a policy, beside one fault: a paused router, a paused or killed host, route refreshes, or resets of either session. BIRD then had to hold exactly the routes that are no leaks,
 each with its own path and MED.
+
+## The earlier reproductions
+
+At `73e97a2e`, 128 of the 143 scripts pass, with the [ported harness](testing-relays-holds-and-failover.md#the-earlier-reproductions); 124 did at `5dbfc3a6`. Five more pass now: strict mode without the log, the full disk, the hung disk,
+the failed snapshot write and the refresh of 3,000,000 paths. One is new among the other 15. It loads the tutorial's router configuration, which now includes a file that the script does not write.
+
+| The other 14, as before | Count |
+|---|---|
+| A known issue: FRR's oversized UPDATE | 1 |
+| They assert what the design changed | 3 |
+| Their set-up needs what is gone | 9 |
+| Python's `copytree` fails on a socket | 1 |
