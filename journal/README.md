@@ -124,6 +124,7 @@ the [manual](../docs/README.md) describes the present.
 - [router-standards](router-standards.md): Each difference of BGP, BMP and enforcement from the standards, changed or kept.
 - [standards-review](standards-review.md): Differences from the standards and unsafe defaults: which are fixed, and why the others are not.
 - [router-tables](router-tables.md): BGP and BMP decode each set of attributes once; 3,000 sessions; TCP-MD5 and the reload.
+- [router-loop](router-loop.md): Strict mode on a second loop; why one session is slower than in 0.4.0, and why BMP was reset at 20,000,000 routes.
 - [import-filters](import-filters.md): Facts over RTR and generated filters in place of rejections; what FRR, BIRD and OpenBGPD did.
 
 ## Tests and measurements

@@ -109,5 +109,8 @@ on both versions: **a withdrawn route stayed in the kernel.**
 
 ## Next
 
+Refreshing only the affected sessions cannot meet the goal of 2 s. In `benchmarks/leak-removal` the leaker is already the only refreshed neighbor that has routes, since the provider is in the other direction.
+So it would save the timer's 1 s of 6.4, and FRR needs 3.4 s to withdraw those routes even when the customer does. This is from the configuration and the figures above; it was not built.
+
 1. Refresh only FRR's sessions that have an affected route, without its delay timer (the last option above). By FRR's source, each load restarts that timer, so a filter that changes more than once a second would postpone the refresh; this was not tried.
 2. Run the four vendors' formats, and ARouteServer, for real.

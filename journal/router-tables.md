@@ -96,6 +96,8 @@ BIRD 2 connected to port 179 with the right password and not with a wrong one, a
 3. Put rejections into the warm-up, and keep each set's rejection and alternative encoded.
 4. Move 14 bytes a route off the heap, and make the status cheap for thousands of routers.
 
+[router-loop.md](router-loop.md) has the later work.
+
 ## What 3,000 sessions showed later
 
 | Finding | Evidence | Change |

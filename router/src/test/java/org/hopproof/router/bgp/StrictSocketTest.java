@@ -6,6 +6,7 @@ import static org.hopproof.net.Polling.waitUntil;
 import java.io.BufferedInputStream;
 import java.io.DataInputStream;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.Socket;
 import java.nio.ByteBuffer;
@@ -128,7 +129,8 @@ class StrictSocketTest {
         return route.communities[0];
     }
 
-    private void readTable(DataInputStream input, int version) throws IOException {
+    /** Keeps {@code sockets} from their hold timers meanwhile. */
+    private void readTable(DataInputStream input, int version, Socket... sockets) throws IOException {
         Arrays.fill(returnedVersions, 0);
         int[] completeCount = {0};
         readRoutes(input, index -> {
@@ -136,14 +138,21 @@ class StrictSocketTest {
                     && returnedVersions[completeCount[0]] == (isLeak(completeCount[0], version) ? REJECTED : version)) {
                 completeCount[0]++;
             }
+            if (index % 500 == 0) {
+                Arrays.stream(sockets).forEach(StrictSocketTest::sendKeepalive);
+            }
             return completeCount[0] == ROUTE_COUNT;
         });
     }
 
-    private static void sendKeepalive(Socket socket) throws IOException {
+    private static void sendKeepalive(Socket socket) {
         ByteWriter message = new ByteWriter();
         MessageHeader.finishMessage(message, MessageHeader.startMessage(message, MessageHeader.KEEPALIVE));
-        socket.getOutputStream().write(message.copyBytes());
+        try {
+            socket.getOutputStream().write(message.copyBytes());
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     @Test
@@ -167,13 +176,12 @@ class StrictSocketTest {
                 transfer.get();
             }
             DataInputStream input = new DataInputStream(new BufferedInputStream(verdicts.getInputStream()));
-            readTable(input, 3);
+            readTable(input, 3, verdicts, candidates);
 
             ByteWriter request = new ByteWriter();
             RouteRefresh.writeMessage(request, Family.IPV4, RouteRefresh.REQUEST);
             verdicts.getOutputStream().write(request.copyBytes());
-            sendKeepalive(candidates);
-            readTable(input, 3);
+            readTable(input, 3, verdicts, candidates);
 
             assertThat(listener.getStatuses().get(0).lostSessionCount()).isZero();
             verdicts.shutdownOutput();
