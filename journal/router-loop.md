@@ -65,4 +65,13 @@ The node's log gave the cause of the reset: the routers' tables were at their li
 114 a session with that seed, so 342,000 peers with 58 routes each, where BGP has 3,000 tables. A peer is charged 4 KiB before its first route, which alone is 1.3 GiB.
 The reset is the stated behavior at that limit. `--by-neighbor` gives each session few peers, as routers with 3,000 sessions in all would have.
 
+`bench large-router --networks 10000 --hosts 3 --seed 5`, one run each, on 10 reserved cores of a machine with a load of 110 to 175. No verdict was wrong or missed.
+
+| 20,000,000 routes, 3,000 sessions | BGP | BMP, `--by-neighbor` |
+|---|---|---|
+| Routes/s | 444,000 | 487,000 |
+| Resident MiB; bytes a route | 3,142; 144 | 2,090; 91 |
+| p99.9 of the first second; of all routes; of the small router | 1.4 s; 6.2 s; 1.3 s | 0.77 s; 6.9 s; 1.4 s |
+| 180,000 valid routes; as many leaks | 0.44 s; 1.61 s | 0.37 s; 0.65 s |
+
 Shrinking an empty store, or creating it late, would not make the first workload fit: both families are in use, and BGP leaves only 70 MB. One store for all peers of a session would, but a Peer Down would then scan it. That was not built.
