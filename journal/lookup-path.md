@@ -59,4 +59,4 @@ The kernel zeroes and fills pages for 391 bytes a lookup, and the host's kernel 
 
 Relays had reached 10 GB resident [with 30,000 hosts](federation-bench.md#30000-hosts), while each accepted about 2,000 connections a second. The guess was the finalizers of closed TLS engines.
 A relay with a heap limit of 10 GB took 38,000 handshakes with a listed host's key, at 180 to 285 a second, which was all that the busy machine gave. It went from 216 to 283 MB, and its heap stayed at 104 MB.
-**So closed connections do not leak, and the 10 GB are unexplained.** That test had an eighth of the rate, a directory of 20 networks, no new blocks and no snapshot transfers. The figure is close to the heap's limit of 85% of 12 GiB.
+**So that guess was wrong,** at an eighth of the rate at least. A later run with many hosts found the cause in [copies of block pages](federation-bench.md) that waited for congested links, and stayed in the old generation.
