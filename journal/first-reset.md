@@ -40,6 +40,15 @@ Compilation is the sum of the four hosts until the next phase. The last two rows
 The warm-up compiles 44 MB in place of 85. All misses of the new rows were in the first second.
 **The first row was the first lab on its VM, which overstates the gain in time.** The first lab on the next VM was also its worst, probably because the VM's memory was still untouched. The sizes of the compiled code do not depend on that.
 
+The same two builds in turns on a third VM, the new one first, with seed 4409 and no recording. No verdict was wrong. **This is the comparison to cite.**
+
+| | First phase: in time, % | Its compilation, s | Its µs a question | Second phase: in time, % | Wait of the virtual cores, s |
+|---|---|---|---|---|---|
+| f5af96fc | 88.8, 83.5, 91.7 | 16.2, 19.7, 14.0 | 7.49, 7.65, 7.02 | 99.2, 99.7, 99.99 | 10.3, 4.8, 0.2 |
+| These changes | **98.6, 93.5, 99.2** | 2.5, 3.1, 2.5 | 6.42, 6.79, 6.04 | 81.9, 100, 100 | 5.2, 9.3, 0.3 |
+
+The 81.9% was again the VM's first lab, with 1.4 s of pauses. So later phases gain little or nothing, and no first phase reached 99.9%.
+
 Three phases of 3,000,000/s at 73e97a2e, which has these changes and a faster verifier, on that next VM, in this order:
 
 | | In time, % | Hosts' µs a question | Their pauses, ms | Wait of the virtual cores, s |
