@@ -130,3 +130,29 @@ With all four changes, 100 cold routers, 6,000 networks and floods of 2 s, on th
 | 3,000 | 324 | 100 | **98.4** | 7.5 |
 
 The rate rises past the capacity because a router then repeats its 6,000 origins, and more links are cached.
+
+### The goals, on an idle machine
+
+The final design on a VM of 32 cores that ran only these two labs, with floods of 3 s: the table with 2,000 networks, and 100 cold routers with 15,000. One run each, with no wrong verdict and no route lost. Rates are thousands a second.
+
+| Flood | Offered | In time | Small routers, % | Normal load after 1 s, % | Last refused route decided, s after the flood |
+|---|---|---|---|---|---|
+| Table | 900 | 900 | 100 | 100 | |
+| | 2,700 | 943 | 100 | 100 | 6.7 |
+| | 9,000 | **334** | **87.9** | 100 | 38.6 |
+| Cold | 120 | 120 | 100 | 100 | |
+| | 180 | 172 | 100 | 100 | 2.0 |
+| | 540 | 316 | 100 | 100 | 4.5 |
+| | 1,800 | 321 | 100 | **98.7** | 10.6 |
+
+| Goal | State |
+|---|---|
+| 90% of the peak at 3 times the capacity | Met by both floods. No rate between 900,000 and 2,700,000/s ran, so the table's peak may be somewhat above 943,000/s |
+| 70% at 10 times | Met by the cold flood. **The table keeps 35%** |
+| Small routers keep 99.9% | Met at the host, **except beside the table at 10 times** |
+| Every refused route gets its verdict | Met |
+| The rate is normal a second after the flood | Met, **except after the cold flood at 10 times,** while deferred routes still catch up |
+| The same at the relays; idle caches give way | Not run again. [lookup-overload.md](lookup-overload.md) and [verifier-memory.md](verifier-memory.md) have the earlier work |
+
+**What stands in the way at 9,000,000/s.** That is 2.6 GB/s on 23 connections, about three times what the host can even read. The small routers share those connections, and their p99.9 was 860 ms, so they waited in the sockets.
+We infer that the clients send over a million updates before their first refusal gets through, and took no timeline of this run. Only a window from the first update would prevent that, at the cost in the table of options above.

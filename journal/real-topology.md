@@ -43,3 +43,13 @@ awaited their verdicts. The node refuses those without a reason, and the report 
 
 Such a miss is now called `replaced`. Leaving it out of the count was rejected, since a refusal is a miss everywhere else. The rounds are 200 ms apart instead, which is still far less than a router's advertisement interval.
 The tables have at least 250,000 routes for each host. On 48 hosts at 600,000/s, 12,000,000 routes were loaded with 99.999% in time, and the failure's 2,620,000 announcements took 4.9 s, all in time.
+
+## Release 0.5.0
+
+A build shortly before 2a9b1fc0, on a VM of 32 cores that ran nothing else, with default settings and the topology of September 2025. One run each, and no wrong verdict. The hypervisor withheld 2 to 4% of the time.
+
+| Phase | Offered/s | In 200 ms | p50, p99, p99.9 ms | µs a question, all processes |
+|---|---|---|---|---|
+| `mass-reset` | 293,000 | 100% | 2.7, 6.3, 10.1 | 24 |
+| `transit-failure`: 4,951,178 routes are loaded | 500,000 | 100% | 2.4, 5.3, 25 | 62 |
+| AS174 fails: 138,619 outdated paths, 423,964 backup paths, 119,199 withdrawals | 1,000,000 | 100% | 3.4, 6.3, 7.6 for the backups | 81 |
