@@ -145,18 +145,21 @@ The first run's later phases all passed. The queue's spacing of 240 joins a seco
 
 **Question for 100,000 hosts:** does it finish, and where does the time go? It did: [time-table-federation.md](time-table-federation.md). All three runs took 423 core-hours, of which 85 went into starting the 247 machines.
 
+**The longer interval cost something elsewhere.** An entry has at most 1 MiB, so register writes of 2,560 bytes were limited to 3,750 a second, with a median of 1.0 to 1.1 s (`bench log-load` on 10 cores, two runs).
+A full entry now skips that interval. One run then had a median of 0.22 s, but a p99 of 1.7 s and so 3,886 a second. I have no run of the earlier interval on those cores; on 32 idle ones it had 4,966.
+
 ## A relay's memory
 
 In the restart of the 100,000, a relay's resident memory grew by as many bytes as it sent, from 3.7 to 12.6 GB, and stayed there. Its heap had 8.6 GB in use, and 380 MB after a full collection.
 Each page of blocks was a copy, which waited for the congested link for longer than a young collection, and so became garbage in the old generation. The first start sent over twice the bytes without a queue, and left no such growth.
-The periodic collection does not return it, since G1 skips that while young collections run. A page now shares the cache's array (`BlockCacheTest`).
+The periodic collection does not return it, since G1 skips that while young collections run. A page now shares the cache's array (`BlockCacheTest`). The resident memory was not measured again.
 
 ## The goals
 
 | Goal | Shown by | State |
 |---|---|---|
 | Blocks and snapshots come from relays; a replica of 4 cores serves 100,000 hosts | The 100,000: 20 bytes a second for each host from replicas, whose busiest used 1 core | Holds by CPU time. The machines had 8 cores |
-| 5,000 commits/s alone | [`bench log-load`](group-commit.md): 4,986 to 4,990 of 5,000 offered | Held then; not repeated with the longer interval between blocks |
+| 5,000 commits/s alone | `bench log-load` for 6 s on 10 cores of the loaded machine: 4,908 to 4,935 of 5,000 offered, counting the last reply, and none failed | Holds. The median rose from [10 ms](group-commit.md) to 78 to 118 |
 | Each change in 1 s under load, also at one hub | [`bench changes`](private-record-switch.md): slowest 0.40 s at a hub. The 100,000: p99 0.41 s, slowest 1.33 s | Holds in the lab. **Missed** by under 1% of the changes at 100,000 |
 | No probes after a restart, which costs nobody else anything | A host of over 16 probes only itself ([relay-failover](relay-failover.md)) | No probes. **Missed:** every host gets 85 bytes |
 | No probes of a dead relay | `EndpointTest.roundTripsComeFromTheRelaysReportsAndAStoppedRelayGetsNoProbe` | Holds |
