@@ -152,7 +152,7 @@ The final design on a VM of 32 cores that ran only these two labs, with floods o
 | Small routers keep 99.9% | Met at the host, **except beside the table at 10 times** |
 | Every refused route gets its verdict | Met |
 | The rate is normal a second after the flood | Met, **except after the cold flood at 10 times,** while deferred routes still catch up |
-| The same at the relays; idle caches give way | Not run again. [lookup-overload.md](lookup-overload.md) and [verifier-memory.md](verifier-memory.md) have the earlier work |
+| The same at the relays; idle caches give way | Not run again. [lookup-overload.md](lookup-overload.md) and [verifier-tables.md](verifier-tables.md) have the earlier work |
 
 **What stands in the way at 9,000,000/s.** That is 2.6 GB/s on 23 connections, about three times what the host can even read. The small routers share those connections, and their p99.9 was 860 ms, so they waited in the sockets.
 We infer that the clients send over a million updates before their first refusal gets through, and took no timeline of this run. Only a window from the first update would prevent that, at the cost in the table of options above.
