@@ -37,7 +37,7 @@ With `readSecrets` inlined too, the compiler crashed in `PhaseIdealLoop::identic
 ## Fix
 
 - The loop is gone. `CompiledTreeTest` forces that compilation, and found a wrong lock in the old code.
-- Other short loops could meet the same fault, so the option against range check elimination matters beyond speed.
+- Other short loops could meet the same fault. So light hosts now have the daemons' options, and the launcher turns range check elimination off for the other commands.
 - A host checks each neighbor's leaf against its policy after every build: the provider bit, and that a peer's key opens its lock. It neither commits nor serves a tree that fails. That costs two hashes for each peer.
 
 ## Wrong guesses
