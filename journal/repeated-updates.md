@@ -115,7 +115,7 @@ Only D alternated its variants. "Never" is the same client without repetitions.
 - Below the capacity, at 2,200,000/s in E, "never" had 96.5%, version 6 had 96.2% with 264 switches, and switching only during a stall 96.9% with 102. The slowest machines decided all three.
 
 **Version 7, the present one,** switches only from a host that has stalled within 120 ms, or that refuses while the other is not even backlogged. It combines the last row with version 5's short stalls,
-and did not run on these clusters; the final run on 500 machines is its first. It gives up a host that is evenly slow and refuses nothing.
+and did not run on these clusters; [time-table-final.md](time-table-final.md) has its first run. It gives up a host that is evenly slow and refuses nothing.
 
 **What stands in the way.** In the best variant repetitions still cost an overload about 5% of its rate, which is within the noise of E, and in version 6 a fifth. We did not trace the 3% that are still repeated.
 The suspects are the first 90 ms, before any flag is up, and hosts that the hypervisor really stalls. Each meets a cold cache at the standby.
