@@ -96,3 +96,7 @@ Below about 1,000 answers a second for each loop, half to four fifths of the cap
 A lower target needs the delay without any queue, which a host cannot measure under batching. Grants from the relays, as for lookups, would supply it. `LiveOverloadTest` has this case as an expected failure.
 
 The first 300 ms of an overload are also lost in part, since the window assumes a high rate until the median has reached 85 ms.
+
+## The small window at full size
+
+**Question that one machine cannot answer.** On 500 machines, live questions did far worse than before this change ([time-table-final](time-table-final.md)). Is that the window, or the slower machines?
