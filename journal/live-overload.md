@@ -100,3 +100,25 @@ The first 300 ms of an overload are also lost in part, since the window assumes 
 ## The small window at full size
 
 **Question that one machine cannot answer.** On 500 machines, live questions did far worse than before this change ([time-table-final](time-table-final.md)). Is that the window, or the slower machines?
+
+By reading, the window was the suspect: where the delay without any queue exceeds the target of 70 ms, it shrinks to its floor. So two builds ran on the same 216 machines, the earlier window first:
+183 hosts of 2 cores and 30 relays of 3, with 20,000 networks, standbys and 1,500-byte packets. Both are 18e9ec5d, one with the `AdmissionController` of f5af96fc. Each cell is one live-only phase of 4 s, with 4 to 5% of the time stolen and no wrong verdict.
+The first two rates give each host and relay the load of 300,000 and 1,000,000/s on the 500 machines.
+
+| Updates/s | Earlier window: in time; median | Present window |
+|---|---|---|
+| 130,000, the first traffic | 94.2%; 36 ms | 96.7%; 34 ms |
+| 430,000 | 99.77%; 46 ms | 99.47%; 46 ms |
+| 860,000 | 53.7%; 123 ms | **70.2%**; 111 ms |
+| Five continents, 43,000 | Did not start | 43.4%, of a physical limit of 55.3% |
+| Five continents, 130,000 | | 41.4%, of 60.6% |
+
+**The guess was wrong at this size.** The windows are level below the capacity, and the present one is better above it, so it stays. The median at equal load rose with the relays: 23 ms with 8, 46 ms with 30, and 79 to 89 ms with 70, each on other machines.
+That supports the mesh as the cause. It does not clear the window at 70 relays, where the median passes 70 ms, nor between continents, where this build is 12 to 19 points below the limit and an earlier one on 12 relays was 4 to 7.
+
+Nearly all misses of the first phase were in its first second, which has every pair's key agreement.
+
+**The second start failed, and that is a new bug.** It began from empty disks with the distances in place, so the three replicas were 90 to 220 ms apart, with 0.1% loss. After 200 s only 9,307 of the 20,000 networks had committed, the count
+had not moved in the last 15 s, and hosts logged that the log had no leader. Both earlier starts, without distance, and their three phases took under 2 minutes each. The replicas' own logs were not kept.
+The likely cause is that entries of 1 MiB share a connection with the heartbeats, and CUBIC carries about 300 KB/s there, so a follower hears nothing for longer than its timeout. The earlier runs between continents with registers had started before the distance was set.
+It was not reproduced, and has no test.
