@@ -137,6 +137,7 @@ the [manual](../docs/README.md) describes the present.
 - [simulation](simulation.md): Real components under faults in virtual time.
 - [suite-duration](suite-duration.md): The test suite waits for its modules in turn, not for installation.
 - [promise-check](promise-check.md): An independent check of the promises.
+- [promise-check-final](promise-check-final.md): The promises of 0.5.0, and their check on its last code.
 - [checking-the-record](checking-the-record.md): Black-box tests of the private record, what the promise check found, and which of its rules became weaker.
 - [generated-topology](generated-topology.md): The generated graph, its routes and the oracle.
 - [benchmark-workloads](benchmark-workloads.md): Workloads and expected verdicts are prepared before a phase.

@@ -50,6 +50,7 @@ That run, of `disks` at 1,000 updates/s, has no other violation in 213,726 resul
 | `StandbyTest`, `ProverTest` | As strict: an exact new refusal, `BEHIND`, for an exact old one |
 | `RepeaterTest` | **Narrower, because the product changed.** An overloaded host now reports its load in the test. And a host that refuses everything now counts as cut off, so the test of one that only is overloaded refuses two thirds. A new test has the other case |
 | `SendWindowTest` | A session is limited from 20,000 refusals a second, and was from 40,000, so the load that must stay unlimited fell by a third. The floods have more shapes |
+| `ClientServiceTest` | As strict about order. It now accepts `DUPLICATE` for a batch that the client has repeated; a commit out of order is still rejected, and the last epoch must be 1,500 |
 | `HttpLeakTest` | As strict again. The route is decided from cached answers, so the verifier has never used its tokens. Both cases fail if the API does not attach them |
 
 **The one failure of `FaultScenariosTest` is unexplained.** Its output was not kept. The test passed on 2 shared cores in 128 s, and on one core beside a busy loop in 347 s, where its timeout is 400 s. So that timeout is a possible cause at a load of 220.
