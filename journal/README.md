@@ -150,6 +150,7 @@ the [manual](../docs/README.md) describes the present.
 - [performance-0.5.0](performance-0.5.0.md): The highest rate against 0.4.0, and why two relays gained nothing.
 - [time-table](time-table.md): Where the time goes on 500 machines, and how each benchmark measures that.
 - [time-table-final](time-table-final.md): The release on 500 machines: the ladder, overloads, faults, live questions and five continents.
+- [final-figures](final-figures.md): The manual's other cases on the release, beside earlier figures.
 - [time-table-federation](time-table-federation.md): The run of 100,000 separate hosts, and the sizing of relays and replicas.
 - [time-table-repeats](time-table-repeats.md): The run on 500 machines with repeated updates, live questions and failures.
 - [time-table-format-2](time-table-format-2.md): The same runs with format 2, the private record and reads through relays.
