@@ -47,9 +47,22 @@ A node of 2 reserved cores on a machine with a load average of 45 to 300, whose 
 
 ## Result
 
-On an idle machine a node was ready after 9.4 to 9.7 s on 2 cores, and after 6.2 s on 4; the [performance page](../docs/reference/performance.md#a-small-node) has the tables.
+On an idle machine a node was ready after 9.4 to 9.7 s on 2 cores, and after 6.2 s on 4; the tables are [below](#a-small-node).
 
 `bench mass-reset --networks 2000 --hosts 4 --rate 20000,60000 --duration 3` on 10 cores, with half of the thorough warm-up's single updates live: the four hosts compiled for 0.70 and 0.78 s in the two phases.
 The earlier figures, in phases of 5 s, were 2.4 to 2.7 and 0.9 to 1.2 s. Thresholds at a fifth changed neither, and made the lab 8 s slower. The run on 500 machines was not repeated.
 
 The three queue options on one host of 10 cores gave 1.5 and 1.2 s of compilation, against 2.2 and 0.9 s. That is within the noise of single runs, so hosts of 8 cores or more do not have them.
+
+## A small node
+
+`./hopproof bench interfaces --networks 10000 --hosts 3 --node-cores N --rate R --interface bgp,bmp,stream` restarts a node without the launcher's cache, and sends it 290,000 routes as soon as it is ready.
+One run each at commit `c49ca3f3`, with a wait of 7 s. The goals are 10 s, and 500,000 routes/s on 2 cores. Cells are BGP in strict mode, BMP and the stream.
+
+| Cores | Offered routes/s | Ready after, s | Routes/s, thousands | p99.9, ms | Resident MiB |
+|---|---|---|---|---|---|
+| 2 | 300,000 | 9.7, 9.4, 9.6 | 294, 280, 297 | 38, 70, 23 | 437, 414, 435 |
+| 4 | 500,000 | 6.3, 6.2, 6.2 | 407, 452, 491 | 121, 101, 29 | 644, 575, 629 |
+
+With 40,000 networks, a node of 2 cores was offered 1,160,000 routes at 500,000/s, in one run with a wait of 2 s. Over BGP it was ready after 10.0 s and took **347,000** routes/s, with a p99.9 of **1,012 ms**.
+Over BMP it was ready after 9.1 s and took **467,000**/s, with 171 ms.

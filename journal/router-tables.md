@@ -112,7 +112,7 @@ Rejected: storing route ids and path identifiers as their XOR with the index. It
 
 ### Missed goals
 
-The [performance page](../docs/reference/performance.md#a-large-router) has the figures.
+The figures are [below](#the-first-run-with-20000000-routes).
 
 - **500,000 routes/s from 3,000 sessions.** The routers' loop is saturated. In profiles on a loaded machine, `recv` had a fifth to a quarter of it, and cache misses on each session's own tables much of the rest.
 - **One BGP session on 2 cores** took 347,000 routes/s right after the start, and BMP 467,000. The table above has 407,000 for BGP, on another machine and after a longer warm-up.
@@ -121,3 +121,16 @@ The [performance page](../docs/reference/performance.md#a-large-router) has the 
 - **A leak** takes 12.4 µs a route against 2.8. In a profile of 180,000 the loop had about 0.9 s, half of it for returning two routes for each prefix where a valid route returns none, the leak index 0.4 s and the compilers 0.4 s.
   The index now searches once for a route instead of twice; that was not measured alone.
 - **20,000,000 routes over BMP** ended with a reset session. I did not read that node's log. At 4,000,000 routes BMP took 238 resident bytes a route and BGP 187; each BMP peer has its own tables.
+
+## The first run with 20,000,000 routes
+
+`./hopproof bench large-router --networks 10000 --hosts 3` offers a node of 2 cores and 4 GiB 20,000,000 routes from 3,000 BGP sessions, at 500,000/s. One run at commit `c49ca3f3`, with a wait of 12 s.
+
+| | Goal | Result |
+|---|---|---|
+| Memory | 4 GiB | 3,213 MiB resident; 149 bytes a route, about 80 of them in the heap's tables |
+| Routes/s | 500,000 | **384,000** |
+| p99.9 of the first second; of all routes | 200 ms | **1.1 s; 17 s** |
+| A small router beside them: median; p99.9 | 200 ms | 46 ms; **391 ms** |
+| A leak of 180,000 routes | 0.31 s, like valid routes | **1.12 s** |
+| `--interface bmp` | The same | **A session was reset before the end** |
