@@ -19,6 +19,6 @@ The earlier figures are from other VMs and days, so only large differences count
 
 - **`verify` of an MRT file is a third as fast as in 0.4.0, and that is not fixed.** With 290,000 routes (`bench interfaces --networks 10000 --hosts 2 --seed 77`, 32 idle cores, one run each), 0.4.0 did 283,000 routes/s and 0.5.0 94,000.
   HTTP had 265,000 and 308,000 there, so it has no such loss. The host used 2.4 CPU seconds in MRT's 3.1 s, which points to the command or its waits. It keeps 8 batches in flight, and halves a batch that takes over 30 ms,
-  which the longer pauses between polls may now cause. A target of 70 ms gave only 122,000/s, so that is not the whole cause. The launcher's new option against range check elimination was not tried alone.
+  which the longer pauses between polls may now cause. A target of 70 ms gave only 122,000/s, so that is not the whole cause. The benchmark starts the command without the launcher, so its options are no cause.
 - **Live questions cost less, but no more of them are in time** at 1,400,000/s.
 - After the hub's change, 74% of the affected updates were decided, with a p99.9 of 28 ms. So the others were not late. Their reasons were not listed.
