@@ -99,7 +99,7 @@ the [manual](../docs/README.md) describes the present.
 - [verifier-instructions](verifier-instructions.md): Deciding from the last answer halves the instructions of a cold update; why 1.3 µs is still out of reach.
 - [verifier-prefetches](verifier-prefetches.md): All of a host's 6.4 µs a question; prefetches that save 8% of the bookkeeping.
 - [reset-burst](reset-burst.md): The first half second of a reset, with twice the questions, sets the highest rate; one probe for each link; a kernel without spills.
-- [final-rate](final-rate.md): The highest rate of 0.5.0 against earlier versions, its last profile, and what stands in the way of each missed goal.
+- [final-rate](final-rate.md): The highest rate of 0.5.0 against 0.4.0, its last profile, and what stands in the way of each missed goal.
 - [host-overload](host-overload.md): Refusal before parsing, fair queues for sessions, and the stream's cost. It replaces the admission rules of overload.md.
 - [first-reset](first-reset.md): Rarely run code took the cores of a first reset; thresholds, an overload in the warm-up, and Java 25.
 - [fixed-warm-up](fixed-warm-up.md): A warm-up that compiles the same methods on a slow machine.
