@@ -5,7 +5,7 @@
   <parent>
     <groupId>org.hopproof</groupId>
     <artifactId>hopproof-parent</artifactId>
-    <version>0.5.0</version>
+    <version>0.6.0</version>
   </parent>
   <artifactId>hopproof-benchmarks</artifactId>
   <description>JMH benchmarks; run them with benchmarks/run</description>

@@ -5,7 +5,7 @@
   <parent>
     <groupId>org.hopproof</groupId>
     <artifactId>hopproof-parent</artifactId>
-    <version>0.5.0</version>
+    <version>0.6.0</version>
   </parent>
   <artifactId>hopproof-integration-tests</artifactId>
   <description>Tests on real processes, routers and a browser, of released data, and of the architecture</description>

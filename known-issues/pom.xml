@@ -5,7 +5,7 @@
   <parent>
     <groupId>org.hopproof</groupId>
     <artifactId>hopproof-parent</artifactId>
-    <version>0.5.0</version>
+    <version>0.6.0</version>
   </parent>
   <artifactId>hopproof-known-issues</artifactId>
   <description>Reproductions of the known issues on real processes, which are expected to fail</description>

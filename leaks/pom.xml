@@ -5,7 +5,7 @@
   <parent>
     <groupId>org.hopproof</groupId>
     <artifactId>hopproof-parent</artifactId>
-    <version>0.5.0</version>
+    <version>0.6.0</version>
   </parent>
   <artifactId>hopproof-leaks</artifactId>
   <description>The index of current leaks, incidents, their webhook, and the source of public ASPA records</description>

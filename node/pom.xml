@@ -5,7 +5,7 @@
   <parent>
     <groupId>org.hopproof</groupId>
     <artifactId>hopproof-parent</artifactId>
-    <version>0.5.0</version>
+    <version>0.6.0</version>
   </parent>
   <artifactId>hopproof-node</artifactId>
   <description>Connects the provers and verifiers of a host to the log and the relays</description>

@@ -29,7 +29,7 @@ import picocli.CommandLine.ScopeType;
 @Command(
         name = "hopproof",
         description = "Verifies AS paths for route leaks against secret, committed policies.",
-        version = "hopproof 0.5.0",
+        version = "hopproof 0.6.0",
         mixinStandardHelpOptions = true,
         scope = ScopeType.INHERIT)
 public final class Main {
