@@ -59,6 +59,8 @@ class RandomChangeTest {
                 new SimulatedFederation(IntStream.concat(IntStream.rangeClosed(1, MEMBER_COUNT), IntStream.of(VERIFIER))
                         .mapToObj(this::createPolicy)
                         .toList());
+        federation.nowMillis += SimulatedFederation.drawUptimeMillis(seed);
+        federation.syncLog();
         NetworkVerifier verifier = federation.createVerifier(VERIFIER);
         LeakReports reports = new LeakReports(verifier, "");
         VerifierSession session = verifier.openSession(new VerdictListener() {

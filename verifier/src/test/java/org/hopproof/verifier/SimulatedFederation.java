@@ -9,6 +9,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
+import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.ToLongBiFunction;
 import java.util.stream.Stream;
@@ -64,6 +65,10 @@ final class SimulatedFederation implements Clock {
     int refusedQuestionCount;
     int maxInFlightCount;
     long nowMillis = 1_000;
+
+    /** What the wall clock is ahead of the monotonic one. */
+    long wallOffsetMillis;
+
     private final List<EmbeddedChannel> channels =
             Stream.generate(EmbeddedChannel::new).limit(2).toList();
     private final PriorityQueue<Reply> replies =
@@ -214,12 +219,24 @@ final class SimulatedFederation implements Clock {
 
     @Override
     public long getWallMillis() {
-        return nowMillis;
+        return nowMillis + wallOffsetMillis;
+    }
+
+    /** Returns whole seconds within a minute before 2^31 or 2^32 ms, where a 32-bit time changes its sign. */
+    static long drawUptimeMillis(long seed) {
+        SplittableRandom random = new SplittableRandom(seed);
+        return ((1L << (31 + seed % 2)) / 1_000 - random.nextInt(60)) * 1_000;
+    }
+
+    /** Leaves the host without a sync, as after its start, until the log is reachable again. */
+    void resetMirror() {
+        isLogReachable = false;
+        view = LogView.createUnsynced(log.getDirectory());
     }
 
     void syncLog() {
         if (isLogReachable) {
-            view = new LogView(log.getDirectory(), TimeUnit.MILLISECONDS.toNanos(nowMillis), nowMillis);
+            view = new LogView(log.getDirectory(), TimeUnit.MILLISECONDS.toNanos(nowMillis), getWallMillis());
             if (group != null) {
                 group.handleSync(view);
             }

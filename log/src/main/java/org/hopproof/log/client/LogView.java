@@ -25,12 +25,17 @@ public record LogView(Directory directory, long syncSendMonotonicNanos, long syn
      * {@code Long.MAX_VALUE} before the first sync.
      */
     public long getAgeMillis(Clock clock) {
+        return getAgeMillis(clock.getMonotonicNanos(), clock.getWallMillis());
+    }
+
+    /** Like {@link #getAgeMillis(Clock)}, for earlier readings of the clocks. */
+    public long getAgeMillis(long monotonicNanos, long wallMillis) {
         if (!isSynced()) {
             return Long.MAX_VALUE;
         }
         return Math.max(
-                TimeUnit.NANOSECONDS.toMillis(clock.getMonotonicNanos() - syncSendMonotonicNanos),
-                clock.getWallMillis() - syncSendWallMillis);
+                TimeUnit.NANOSECONDS.toMillis(monotonicNanos - syncSendMonotonicNanos),
+                wallMillis - syncSendWallMillis);
     }
 
     public boolean isUsable(Clock clock) {

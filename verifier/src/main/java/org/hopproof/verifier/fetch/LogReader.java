@@ -4,6 +4,7 @@ import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.Arrays;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.hopproof.log.client.LogView;
 import org.hopproof.log.directory.Directory;
@@ -12,14 +13,17 @@ import org.hopproof.net.Clock;
 
 /** One event loop's view of the log and the time, constant between calls to {@link #refresh}. Confined to that loop. */
 public final class LogReader {
-    /** Gets the networks that differ between two views, and the older view. */
+    /** Gets the networks that differ between two views, and the older view's {@link #getRecentSyncMillis}. */
     @FunctionalInterface
     public interface ChangeListener {
-        void onChange(IntSet changedAsns, LogView previous);
+        void onChange(IntSet changedAsns, long changeMillis);
     }
 
     /** Spreads the reactions of all verifiers to one restart, as for the peerings of a new epoch. */
     private static final int RESTART_WINDOW_MILLIS = 14_000;
+
+    /** No deadline that counts from a sync is longer. */
+    private static final int MAX_SYNC_AGE_MILLIS = 30_000;
 
     /** By ASN, when this loop last saw a new security sequence number. */
     private final Int2LongOpenHashMap settingsChangeMillis = new Int2LongOpenHashMap(0);
@@ -29,7 +33,7 @@ public final class LogReader {
 
     private final Supplier<LogView> viewSupplier;
     private final Clock clock;
-    private ChangeListener changeListener = (changedAsns, previous) -> {};
+    private ChangeListener changeListener = (changedAsns, changeMillis) -> {};
     private LogView view;
     private Directory directory;
     private long wallMillis = Long.MIN_VALUE;
@@ -79,7 +83,7 @@ public final class LogReader {
             if (!directory.sharesHosts(previous.directory())) {
                 recordRestarts(previous.directory());
             }
-            changeListener.onChange(changedAsns, previous);
+            changeListener.onChange(changedAsns, getRecentSyncMillis(previous));
         }
     }
 
@@ -150,6 +154,24 @@ public final class LogReader {
     /** Returns the monotonic time at which the view's sync was sent. */
     public long getSyncMillis() {
         return toMillis(view.syncSendMonotonicNanos());
+    }
+
+    /**
+     * Returns the monotonic time from which a deadline counts the age of the view's sync. That age includes a suspend, and
+     * is at most {@link #MAX_SYNC_AGE_MILLIS}, also before the first sync, so the time can be compared in 32 bits.
+     */
+    public long getRecentSyncMillis() {
+        return getRecentSyncMillis(view);
+    }
+
+    private long getRecentSyncMillis(LogView syncedView) {
+        long ageMillis = syncedView.getAgeMillis(TimeUnit.MILLISECONDS.toNanos(nowMillis), wallMillis);
+        return nowMillis - Math.max(0, Math.min(ageMillis, MAX_SYNC_AGE_MILLIS));
+    }
+
+    /** Returns the wall time of the last {@link #refresh}. */
+    public long getWallMillis() {
+        return wallMillis;
     }
 
     /** Returns the monotonic time of the last {@link #refresh}. */

@@ -15,7 +15,6 @@ import org.hopproof.core.policy.AspaRecords;
 import org.hopproof.core.verdict.Reason;
 import org.hopproof.core.verdict.Result;
 import org.hopproof.core.verdict.Verdict;
-import org.hopproof.log.client.LogView;
 import org.hopproof.verifier.cache.MemoryLimit;
 import org.hopproof.verifier.evaluation.OwnPolicy;
 import org.hopproof.verifier.evaluation.Pipeline;
@@ -42,7 +41,7 @@ public final class WatchScheduler {
     /** The usability window, less the time for one more attempt and its push. */
     static final int OLD_VERDICT_LIFETIME_MILLIS = 23_000;
 
-    /** A longer time between two ticks is a pause of the process, which says nothing about the size of a table. */
+    /** A longer time between two ticks is a pause or a suspend, which says nothing about the size of a table. */
     private static final int MAX_TICK_GAP_MILLIS = 2_000;
 
     final ScheduledExecutorService eventLoop;
@@ -87,6 +86,7 @@ public final class WatchScheduler {
     private long backlogMillis;
 
     private long tickMillis;
+    private long tickWallMillis;
     private int tickCount;
 
     /** The sync that the last tick saw. */
@@ -144,8 +144,8 @@ public final class WatchScheduler {
         scanningTables.remove(table);
     }
 
-    private void handleDirectoryChange(IntCollection changedAsns, LogView previous) {
-        addChanges(changedAsns, LogReader.toMillis(previous.syncSendMonotonicNanos()), OLD_VERDICT_LIFETIME_MILLIS);
+    private void handleDirectoryChange(IntCollection changedAsns, long changeMillis) {
+        addChanges(changedAsns, changeMillis, OLD_VERDICT_LIFETIME_MILLIS);
     }
 
     /** {@code changeMillis} is the earliest time at which the networks may have changed. */
@@ -220,16 +220,17 @@ public final class WatchScheduler {
     }
 
     private int readSyncMillis() {
-        return (int) Math.min(log.getSyncMillis(), log.getNowMillis());
+        return (int) log.getRecentSyncMillis();
     }
 
     /** Ending a session ends all its verdicts at once, whatever their number and the speed of the event loop. */
     private void abortLateTables() {
         long nowMillis = log.getNowMillis();
-        if (nowMillis - tickMillis > MAX_TICK_GAP_MILLIS) {
+        if (Math.max(nowMillis - tickMillis, log.getWallMillis() - tickWallMillis) > MAX_TICK_GAP_MILLIS) {
             resumeMillis = nowMillis;
         }
         tickMillis = nowMillis;
+        tickWallMillis = log.getWallMillis();
         if (nowMillis - resumeMillis >= RouteRefresher.EXPIRY_SCAN_MILLIS && !scanningTables.isEmpty()) {
             scanningTables.stream()
                     .filter(RouteTable::hasMissedDeadline)
