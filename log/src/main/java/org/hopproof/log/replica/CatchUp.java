@@ -12,9 +12,6 @@ import org.hopproof.log.storage.RaftFile;
 
 /** The transfer of missing entries to a follower. Confined to the Raft thread, except for {@link #isLagging()}. */
 final class CatchUp {
-    private static final int MIN_BATCH_COUNT = 33;
-    private static final long MAX_BATCH_LENGTH = 1 << 20;
-
     private final RaftFile file;
     private long leaderCommitIndex;
     private volatile boolean isLagging = true;
@@ -67,27 +64,28 @@ final class CatchUp {
         }
     }
 
-    /** Keeps more than {@link #MIN_BATCH_COUNT} entries in a request only up to {@link #MAX_BATCH_LENGTH} bytes. */
-    static RaftMessage limitLength(RaftMessage message) {
-        if (!(message instanceof AppendEntriesRequest request)) {
-            return message;
-        }
-        List<LogEntry> entries = request.getLogEntries();
-        long length = 0;
-        for (int index = 0; index < entries.size(); index++) {
-            length += entries.get(index).getOperation() instanceof byte[] commands ? commands.length : 0;
-            if (index >= MIN_BATCH_COUNT && length > MAX_BATCH_LENGTH) {
-                return createRequestBuilder(request)
-                        .setPreviousLogTerm(request.getPreviousLogTerm())
-                        .setPreviousLogIndex(request.getPreviousLogIndex())
-                        .setCommitIndex(request.getCommitIndex())
-                        .setQuerySequenceNumber(request.getQuerySequenceNumber())
-                        .setFlowControlSequenceNumber(request.getFlowControlSequenceNumber())
-                        .setLogEntries(entries.subList(0, index))
-                        .build();
-            }
-        }
-        return request;
+    /** Returns {@code request} with {@code entries}, which are a prefix of its own. */
+    static RaftMessage replaceEntries(AppendEntriesRequest request, List<LogEntry> entries) {
+        return createRequestBuilder(request)
+                .setPreviousLogTerm(request.getPreviousLogTerm())
+                .setPreviousLogIndex(request.getPreviousLogIndex())
+                .setCommitIndex(request.getCommitIndex())
+                .setQuerySequenceNumber(request.getQuerySequenceNumber())
+                .setFlowControlSequenceNumber(request.getFlowControlSequenceNumber())
+                .setLogEntries(entries)
+                .build();
+    }
+
+    /** Returns a request that every log matches and that commits nothing. A follower answers it with its commit index. */
+    static RaftMessage createHeartbeat(InstallSnapshotRequest offer) {
+        return createRequestBuilder(offer)
+                .setPreviousLogTerm(0)
+                .setPreviousLogIndex(0)
+                .setCommitIndex(offer.getSnapshotIndex())
+                .setQuerySequenceNumber(offer.getQuerySequenceNumber())
+                .setFlowControlSequenceNumber(offer.getFlowControlSequenceNumber())
+                .setLogEntries(List.of())
+                .build();
     }
 
     private static AppendEntriesRequest.AppendEntriesRequestBuilder createRequestBuilder(RaftMessage original) {

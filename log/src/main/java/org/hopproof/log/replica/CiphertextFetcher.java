@@ -46,15 +46,19 @@ final class CiphertextFetcher {
     }
 
     /**
-     * Stores the ciphertexts of {@code snapshot}, and returns whether it may be accepted. One that {@code source} lacks
-     * too is not required, so that its loss affects only its register.
+     * Stores the ciphertexts of {@code snapshot}, and returns whether it may be accepted. Those that {@code source} does not
+     * deliver come from the other voters. One that it lacks too is not required, so that its loss affects only its register.
      */
     boolean fetchSnapshotCiphertexts(SnapshotChunk snapshot, HostRecord source) throws IOException {
-        List<CiphertextStore.Key> absent =
-                store.markRegisters(SnapshotCodec.decodeRegisters(DeferredSnapshot.getBytes(snapshot.getOperation())));
-        boolean isAnswered = fetchCiphertexts(absent, source);
+        List<Register> registers = SnapshotCodec.decodeRegisters(DeferredSnapshot.getBytes(snapshot.getOperation()));
+        boolean isAnswered = fetchCiphertexts(store.markRegisters(registers), source);
+        if (!store.markRegisters(registers).isEmpty()) {
+            for (HostRecord other : peers.readOtherVoters(source, self).keySet()) {
+                fetchCiphertexts(store.markRegisters(registers), other);
+            }
+        }
         store.flush();
-        return isAnswered;
+        return isAnswered || store.markRegisters(registers).isEmpty();
     }
 
     /** Returns the lost ciphertexts that no later write has replaced. */
@@ -88,7 +92,7 @@ final class CiphertextFetcher {
             CompletableFuture<LogProto.CiphertextResponse> pending =
                     requestCiphertexts(keys.subList(start, Math.min(keys.size(), start + MAX_QUERY_COUNT)), source);
             store.flush();
-            LogProto.CiphertextResponse response = PeerConnections.awaitResult(pending);
+            LogProto.CiphertextResponse response = PeerConnections.awaitFetch(pending);
             if (response == null) {
                 return false;
             }
@@ -107,7 +111,7 @@ final class CiphertextFetcher {
             List<CiphertextStore.Key> keys, HostRecord source) {
         LogProto.CiphertextRequest.Builder request = LogProto.CiphertextRequest.newBuilder();
         keys.forEach(key -> request.addQueries(RegisterCodec.encodeQuery(new RegisterQuery(key.asn(), key.hash()))));
-        return peers.getConnection(source)
+        return peers.getConnection(source, PeerConnections.Traffic.FETCH)
                 .call(
                         Method.READ_CIPHERTEXTS,
                         request.build().toByteArray(),

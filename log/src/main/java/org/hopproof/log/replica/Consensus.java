@@ -15,13 +15,9 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.security.SecureRandom;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.hopproof.log.register.LogRequest;
@@ -45,8 +41,6 @@ import org.slf4j.LoggerFactory;
  */
 final class Consensus implements Transport, AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(Consensus.class);
-    private static final int MAX_UNACKNOWLEDGED_MESSAGE_COUNT = 64;
-    private static final long COMMIT_TIMEOUT_SECONDS = 10;
 
     private record Envelope(long senderToken, long receiverToken, RaftMessage message) {}
 
@@ -64,7 +58,8 @@ final class Consensus implements Transport, AutoCloseable {
     private final ElectionFilter electionFilter = new ElectionFilter();
     private final MatchSearch matchSearch = new MatchSearch();
     private final CatchUp catchUp;
-    private final Map<RaftEndpoint, AtomicInteger> unacknowledgedCounts = new ConcurrentHashMap<>();
+    private final RaftSender raftSender;
+    private final LeaderHandover handover;
     private volatile @Nullable RaftNode node;
     private volatile java.time.@Nullable Clock raftClock;
     private @Nullable RaftEndpoint loggedLeader;
@@ -80,15 +75,17 @@ final class Consensus implements Transport, AutoCloseable {
             PeerConnections peers,
             HistoryFetcher historyFetcher,
             CiphertextFetcher ciphertextFetcher,
+            LeaderHandover handover,
             CompletableFuture<Void> stopped) {
         this.self = new Peer(self);
         this.file = file;
         this.stateMachine = stateMachine;
         this.peers = peers;
-
+        this.handover = handover;
         this.stopped = stopped;
         thread = new RaftThread(this::reportFailure);
         snapshotGate = new SnapshotGate(historyFetcher, ciphertextFetcher, thread::execute, this::reportFailure);
+        raftSender = new RaftSender(peers, fence, thread::execute);
         catchUp = new CatchUp(file);
         stopped.exceptionally(failure -> {
             file.rejectWrites(failure);
@@ -111,7 +108,8 @@ final class Consensus implements Transport, AutoCloseable {
                     RaftNode created = RaftNode.newBuilder()
                             .setGroupId(RaftCodec.GROUP_ID)
                             .setRestoredState(image.toRestoredState(self))
-                            .setConfig(RaftThread.createConfig(entriesPerSnapshot))
+                            .setConfig(RaftThread.createConfig(
+                                    entriesPerSnapshot, image.entries().size()))
                             .setClock(scaledClock)
                             .setExecutor(thread)
                             .setModelFactory(RaftCodec.FACTORY)
@@ -262,10 +260,25 @@ final class Consensus implements Transport, AutoCloseable {
     }
 
     private void deliverMessage(RaftNode active, RaftMessage received, HostRecord sender) {
-        RaftMessage message = catchUp.filterReceived(received);
+        RaftMessage message = catchUp.filterReceived(raftSender.filterResponse(sender, received));
         matchSearch.recordResponse(message);
-        if (snapshotGate.admitMessage(message, sender, () -> deliverMessage(active, received, sender))) {
-            electionFilter.filterMessage(active, message).forEach(active::handle);
+        RaftMessage admitted =
+                snapshotGate.filterMessage(message, sender, () -> deliverMessage(active, received, sender));
+        if (admitted != null) {
+            electionFilter.filterMessage(active, admitted).forEach(active::handle);
+        }
+    }
+
+    /** Replaces the Raft file once its snapshot is written, so that an idle replica does not keep the entries before it. */
+    void completeSnapshot() {
+        if (file.hasWrittenSnapshot()) {
+            thread.execute(() -> {
+                try {
+                    file.flush();
+                } catch (IOException e) {
+                    throw new UncheckedIOException(e);
+                }
+            });
         }
     }
 
@@ -321,7 +334,7 @@ final class Consensus implements Transport, AutoCloseable {
     @Override
     public void send(RaftEndpoint target, RaftMessage message) {
         RaftNode active = findNode();
-        if (active == null || !(target instanceof Peer) || target.equals(self)) {
+        if (active == null || !(target instanceof Peer) || target.equals(self) || handover.isSuppressed(message)) {
             return;
         }
         if (target.equals(active.getTerm().getLeaderEndpoint())) {
@@ -329,29 +342,10 @@ final class Consensus implements Transport, AutoCloseable {
         }
         RaftMessage refusal = matchSearch.findLocalRefusal(target, message, file.getSnapshotIndex());
         if (refusal == null) {
-            writeMessage(target, CatchUp.limitLength(message));
+            raftSender.sendMessage(Peer.toRecord(target), message);
         } else {
             active.handle(refusal);
         }
-    }
-
-    /** Drops the message if the peer is far behind in reading; Raft sends it again. */
-    private void writeMessage(RaftEndpoint target, RaftMessage message) {
-        AtomicInteger unacknowledgedCount =
-                unacknowledgedCounts.computeIfAbsent(target, ignored -> new AtomicInteger());
-        if (unacknowledgedCount.get() >= MAX_UNACKNOWLEDGED_MESSAGE_COUNT) {
-            return;
-        }
-        HostRecord peer = Peer.toRecord(target);
-        byte[] payload = Binary.encode(output -> RaftCodec.writeMessage(
-                output.writeLong(fence.getToken()).writeLong(fence.getPeerToken(peer.fingerprint())), message));
-        // A large message fills the window, so that Raft's retransmissions do not queue up behind it.
-        int weight = 1 + Math.min(MAX_UNACKNOWLEDGED_MESSAGE_COUNT, payload.length >> 15);
-        unacknowledgedCount.addAndGet(weight);
-        peers.getConnection(peer)
-                .call(Method.RAFT, payload, ByteBuf::readLong)
-                .whenComplete((token, failure) -> unacknowledgedCount.addAndGet(-weight))
-                .thenAcceptAsync(token -> fence.setPeerToken(peer.fingerprint(), token), thread::execute);
     }
 
     @Override
@@ -359,10 +353,12 @@ final class Consensus implements Transport, AutoCloseable {
         return true;
     }
 
-    /** Replicates an encoded entry. Fails unless this replica is the leader. */
+    /**
+     * Replicates an encoded entry. Fails unless this replica is the leader until it commits. It has no timeout: on a slow
+     * link the entry would still commit, and its client would send it again.
+     */
     CompletableFuture<List<LogRequest.Result>> replicateEntry(byte[] entry) {
-        return callNode(active -> active.<List<LogRequest.Result>>replicate(entry))
-                .orTimeout(COMMIT_TIMEOUT_SECONDS, TimeUnit.SECONDS);
+        return callNode(active -> active.<List<LogRequest.Result>>replicate(entry));
     }
 
     /** Returns the applied index after a majority has confirmed that this replica is the leader. */
@@ -373,7 +369,9 @@ final class Consensus implements Transport, AutoCloseable {
 
     /** Like {@link #queryIndex}, but through the leader, wherever it is. */
     CompletableFuture<Long> readLeaderIndex() {
-        return isLeader() ? queryIndex() : callLeader(Method.READ_INDEX, new byte[0], ByteBuf::readLong);
+        return isLeader()
+                ? queryIndex()
+                : callLeader(PeerConnections.Traffic.CONTROL, Method.READ_INDEX, new byte[0], ByteBuf::readLong);
     }
 
     private <T> CompletableFuture<T> callNode(Function<RaftNode, CompletableFuture<Ordered<T>>> call) {
@@ -390,24 +388,28 @@ final class Consensus implements Transport, AutoCloseable {
     }
 
     /** Any failure but the leader's rate limit is {@code UNAVAILABLE}, so that the client tries another replica. */
-    <T> CompletableFuture<T> callLeader(Method method, byte[] payload, Function<ByteBuf, T> reader) {
+    <T> CompletableFuture<T> callLeader(
+            PeerConnections.Traffic traffic, Method method, byte[] payload, Function<ByteBuf, T> reader) {
         HostRecord leader = findLeader();
         if (leader == null) {
             return CompletableFuture.failedFuture(
                     RpcException.createUnavailable(findNode() == null ? "it is recovering" : "it knows no leader"));
         }
-        return peers.getConnection(leader).call(method, payload, reader).exceptionallyCompose(failure -> {
-            RpcException cause = RpcException.from(failure);
-            return CompletableFuture.failedFuture(
-                    cause.getCode() == RpcException.Code.OVERLOADED
-                            ? cause
-                            : RpcException.createUnavailable("its leader: " + cause.getMessage()));
-        });
+        return peers.getConnection(leader, traffic)
+                .call(method, payload, reader)
+                .exceptionallyCompose(failure -> {
+                    RpcException cause = RpcException.from(failure);
+                    return CompletableFuture.failedFuture(
+                            cause.getCode() == RpcException.Code.OVERLOADED
+                                    ? cause
+                                    : RpcException.createUnavailable("its leader: " + cause.getMessage()));
+                });
     }
 
     @Override
     public void close() {
         thread.close();
         snapshotGate.close();
+        raftSender.close();
     }
 }

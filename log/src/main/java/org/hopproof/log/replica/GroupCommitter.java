@@ -60,7 +60,11 @@ final class GroupCommitter implements AutoCloseable {
     CompletableFuture<List<LogRequest.Result>> sendProposal(Proposal proposal) {
         return consensus.isLeader()
                 ? queueProposal(proposal)
-                : consensus.callLeader(Method.PROPOSE, proposal.toBytes(), EntryCodec::readResults);
+                : consensus.callLeader(
+                        PeerConnections.Traffic.REPLICATION,
+                        Method.PROPOSE,
+                        proposal.toBytes(),
+                        EntryCodec::readResults);
     }
 
     /** Like {@link #sendProposal}, but fails unless this replica is the leader. */

@@ -3,6 +3,7 @@ package org.hopproof.log.replica;
 import io.microraft.model.log.SnapshotChunk;
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
 import org.hopproof.log.directory.Block;
 import org.hopproof.log.directory.ChainHead;
 import org.hopproof.log.storage.DeferredSnapshot;
@@ -31,7 +32,8 @@ final class HistoryFetcher {
 
     /**
      * Stores the blocks that {@code snapshot} covers, and returns whether the snapshot may be accepted. Blocks that
-     * {@code source} lacks too are not required, so that a damaged history does not stop the log.
+     * {@code source} does not deliver come from the other voters. Those that it lacks too are not required, so that a
+     * damaged history does not stop the log.
      */
     boolean fetchSnapshotHistory(SnapshotChunk snapshot, HostRecord source) throws IOException {
         long height = 0;
@@ -44,6 +46,16 @@ final class HistoryFetcher {
             }
         }
         fetchBlocks(height, source);
+        if (history.getHeight() < height) {
+            for (Map.Entry<HostRecord, ReplicaStatus> other :
+                    peers.readOtherVoters(source, self).entrySet()) {
+                // Any other replica's history may predate a forced recovery.
+                if (other.getValue().term() >= snapshot.getTerm()
+                        && other.getValue().height() >= height) {
+                    fetchBlocks(height, other.getKey());
+                }
+            }
+        }
         history.syncFiles();
         if (history.getHeight() >= height) {
             return true;
@@ -66,7 +78,7 @@ final class HistoryFetcher {
         long previousHeight = -1;
         while (history.getHeight() < height && history.getHeight() != previousHeight) {
             previousHeight = history.getHeight();
-            List<Block> blocks = PeerConnections.awaitResult(peers.readBlocks(replica, previousHeight + 1));
+            List<Block> blocks = PeerConnections.awaitFetch(peers.readBlocks(replica, previousHeight + 1));
             for (Block block : blocks == null ? List.<Block>of() : blocks) {
                 // Above height, the source may hold blocks that a forced recovery has dropped.
                 if (block.head().height() <= height) {

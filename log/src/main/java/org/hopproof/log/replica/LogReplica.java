@@ -18,6 +18,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongConsumer;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.hopproof.core.BadInputException;
 import org.hopproof.log.directory.ChainHead;
@@ -42,9 +43,12 @@ import org.hopproof.net.TaskGuard;
 import org.hopproof.net.Transport;
 import org.hopproof.net.rpc.RpcServer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** One replica of the log. After a start it serves once the {@link RecoveryRule} allows it. Thread-safe. */
 public final class LogReplica implements AutoCloseable {
+    private static final Logger LOGGER = LoggerFactory.getLogger(LogReplica.class);
     private static final long MAINTENANCE_INTERVAL_MILLIS = 200;
 
     /** The parts that tests replace. */
@@ -100,6 +104,9 @@ public final class LogReplica implements AutoCloseable {
     private final HistoryFetcher historyFetcher;
     private final Maintenance maintenance;
     private final ForkCheck forkCheck;
+    private final PeerConnections peers;
+    private final DiskHealth diskHealth;
+    private final LeaderHandover handover;
     private final List<HostRecord> listedReplicas;
     private final Thread backgroundThread;
     private volatile List<HostRecord> reportedVoters = List.of();
@@ -118,7 +125,9 @@ public final class LogReplica implements AutoCloseable {
         clientTransport = new Transport("log-clients", clientThreadCount, environment.interceptor());
         replicaTransport = new Transport("log-replicas", 1, environment.interceptor());
         relayTransport = new Transport("log-relays", 1, environment.interceptor());
-        PeerConnections peers = new PeerConnections(replicaTransport, identity);
+        peers = new PeerConnections(replicaTransport, identity);
+        diskHealth = new DiskHealth(data);
+        handover = new LeaderHandover(environment.clock());
         feed = new DirectoryFeed(Directory.createEmpty(federation), history);
         stateMachine = new LogStateMachine(feed, history, ciphertexts, stopped::completeExceptionally);
         stateMachine.setEntryObserver(internals.entryObserver());
@@ -128,8 +137,8 @@ public final class LogReplica implements AutoCloseable {
                 .orElse(new HostRecord(config.listen(), self));
         historyFetcher = new HistoryFetcher(self, peers, history);
         ciphertextFetcher = new CiphertextFetcher(self, peers, ciphertexts, feed);
-        consensus =
-                new Consensus(record, data.raftFile(), stateMachine, peers, historyFetcher, ciphertextFetcher, stopped);
+        consensus = new Consensus(
+                record, data.raftFile(), stateMachine, peers, historyFetcher, ciphertextFetcher, handover, stopped);
         clients = new ClientService(consensus, feed, ciphertexts, reader, ciphertextReader, environment.clock());
         relayedReads =
                 new RelayedReadService(identity, clients, feed, history, this::getVoters, reader, environment.clock());
@@ -256,6 +265,10 @@ public final class LogReplica implements AutoCloseable {
     }
 
     private void maintainOnce(RaftNode node) throws IOException {
+        if (consensus.isLeader() && !diskHealth.isFitToLead() && handover.isAllowed()) {
+            tryHandover();
+        }
+        consensus.completeSnapshot();
         historyFetcher.repairHistory(feed.getDirectory().getHeight(), getVoters());
         ciphertextFetcher.repairStore(getVoters());
         HostRecord leader = consensus.findLeader();
@@ -273,9 +286,20 @@ public final class LogReplica implements AutoCloseable {
             maintenance.reconcileVoters(node, feed.getDirectory());
         }
         ChainHead head = feed.getDirectory().getHead();
-        if (leader != null && forkCheck.isOutvoted(head, getTerm(), getVoters())) {
+        // The check reads blocks over the link on which a lagging replica catches up.
+        if (leader != null && getState() != State.RECOVERING && forkCheck.isOutvoted(head, getTerm(), getVoters())) {
             consensus.discardState(new IOException("this replica's " + head
                     + " differs from that of a majority; start it again to recover from the other replicas"));
+        }
+    }
+
+    private void tryHandover() {
+        List<HostRecord> voters = getVoters();
+        List<HostRecord> others = voters.stream()
+                .filter(voter -> !voter.fingerprint().equals(self))
+                .toList();
+        if (handover.tryStart(peers.readStatuses(others).values(), voters.size())) {
+            LOGGER.warn("giving up the leadership; {}", diskHealth.describeFault());
         }
     }
 
@@ -370,7 +394,9 @@ public final class LogReplica implements AutoCloseable {
                     feed.getDirectory().getHeight(),
                     history.getHeight(),
                     probe.voters(),
-                    state == State.RECOVERING ? getWaitCause() : "");
+                    Stream.of(state == State.RECOVERING ? getWaitCause() : "", diskHealth.describeFault())
+                            .filter(part -> !part.isEmpty())
+                            .collect(Collectors.joining("; ")));
         });
     }
 

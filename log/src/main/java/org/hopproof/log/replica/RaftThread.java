@@ -43,12 +43,17 @@ final class RaftThread implements RaftNodeExecutor, AutoCloseable {
         executor.setExecuteExistingDelayedTasksAfterShutdownPolicy(false);
     }
 
-    static RaftConfig createConfig(int entriesPerSnapshot) {
+    /**
+     * MicroRaft's ring buffer holds one snapshot interval and the pending entries, and a start overwrites what does not
+     * fit. A file spans two intervals while a snapshot is written, and after a restart all of it is pending, at its
+     * replica and at each follower. The limit of pending entries therefore includes an interval, or {@code storedCount}.
+     */
+    static RaftConfig createConfig(int entriesPerSnapshot, int storedCount) {
         return RaftConfig.newBuilder()
                 .setLeaderHeartbeatPeriodSecs(HEARTBEAT_PERIOD_MILLIS * TIME_SCALE / 1000)
                 .setLeaderHeartbeatTimeoutSecs(HEARTBEAT_TIMEOUT_MILLIS * TIME_SCALE / 1000)
                 .setLeaderElectionTimeoutMillis(ELECTION_TIMEOUT_MILLIS * TIME_SCALE)
-                .setMaxPendingLogEntryCount(MAX_UNCOMMITTED_ENTRY_COUNT)
+                .setMaxPendingLogEntryCount(MAX_UNCOMMITTED_ENTRY_COUNT + Math.max(entriesPerSnapshot, storedCount))
                 .setAppendEntriesRequestBatchSize(ENTRIES_PER_MESSAGE)
                 .setCommitCountToTakeSnapshot(entriesPerSnapshot)
                 .setTransferSnapshotsFromFollowersEnabled(false)

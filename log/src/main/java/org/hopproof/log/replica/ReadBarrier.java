@@ -11,7 +11,11 @@ import org.jspecify.annotations.Nullable;
  * next one, so the leader's load does not grow with the number of hosts. Thread-safe.
  */
 final class ReadBarrier {
-    private static final long TIMEOUT_MILLIS = 2000;
+    /** After this a reader is better served by another replica. */
+    private static final long FOLLOWER_TIMEOUT_MILLIS = 2000;
+
+    /** No replica can be faster than the leader, whose rounds fail by themselves when it loses its majority. */
+    private static final long LEADER_TIMEOUT_MILLIS = 10_000;
 
     private final Consensus consensus;
     private final DirectoryFeed feed;
@@ -45,7 +49,8 @@ final class ReadBarrier {
         consensus
                 .readLeaderIndex()
                 .thenCompose(feed::waitForIndex)
-                .orTimeout(TIMEOUT_MILLIS, TimeUnit.MILLISECONDS)
+                .orTimeout(
+                        consensus.isLeader() ? LEADER_TIMEOUT_MILLIS : FOLLOWER_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS)
                 .whenCompleteAsync(
                         (ignored, failure) -> {
                             startNextRound();

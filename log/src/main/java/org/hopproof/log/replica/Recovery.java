@@ -222,7 +222,8 @@ final class Recovery {
     private CompletableFuture<Answer> callProbe(HostRecord replica, int minTerm) {
         byte[] request =
                 Binary.encode(output -> output.writeLong(consensus.incarnation).writeInt(minTerm));
-        return peers.getConnection(replica).call(Method.PROBE, request, Answer::readFrom);
+        return peers.getConnection(replica, PeerConnections.Traffic.CONTROL)
+                .call(Method.PROBE, request, Answer::readFrom);
     }
 
     private void sendProbe(HostRecord replica) {
@@ -253,7 +254,8 @@ final class Recovery {
         try {
             RaftImage image = source.equals(self)
                     ? consensus.readImage().get()
-                    : peers.getConnection(Objects.requireNonNull(knownReplicas.get(source)))
+                    : peers.getConnection(
+                                    Objects.requireNonNull(knownReplicas.get(source)), PeerConnections.Traffic.FETCH)
                             .call(Method.READ_IMAGE, new byte[0], RaftImage::readFrom)
                             .get();
             return decided.isSatisfiedBy(Probe.of(decided.condition(), image)) ? image : null;

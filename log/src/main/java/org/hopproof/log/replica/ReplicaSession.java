@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import org.hopproof.log.directory.Block;
 import org.hopproof.log.directory.Outcome;
@@ -23,6 +24,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Decides what one inbound connection may do, and dispatches its requests. Access is checked for each request. */
 final class ReplicaSession implements RpcServer.Session<Method> {
+    /** A replica that fetches from a hung disk turns to another after this. */
+    private static final long DISK_READ_TIMEOUT_SECONDS = 30;
+
     private final LogReplica replica;
     private final Fingerprint key;
     private final CompletableFuture<Void> closed = new CompletableFuture<>();
@@ -118,10 +122,11 @@ final class ReplicaSession implements RpcServer.Session<Method> {
                         Binary.decode(payload, input -> consensus.answerProbe(key, input.readLong(), input.readInt())),
                         Recovery.Answer::writeTo);
             case READ_IMAGE -> encodeResponse(consensus.readImage(), RaftImage::writeTo);
-            case READ_BLOCKS -> readBlocks(payload);
+            case READ_BLOCKS -> readBlocks(payload).orTimeout(DISK_READ_TIMEOUT_SECONDS, TimeUnit.SECONDS);
             case READ_CIPHERTEXTS ->
                 CompletableFuture.supplyAsync(
-                        () -> replica.ciphertextFetcher.serveRequest(payload), replica.historyReader);
+                                () -> replica.ciphertextFetcher.serveRequest(payload), replica.historyReader)
+                        .orTimeout(DISK_READ_TIMEOUT_SECONDS, TimeUnit.SECONDS);
             case STATUS -> readStatus(true);
             default -> throw new RpcException(RpcException.Code.DENIED, "a replica may not send " + method);
         };

@@ -5,19 +5,19 @@ import io.microraft.model.message.InstallSnapshotRequest;
 import io.microraft.model.message.RaftMessage;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.Consumer;
 import org.hopproof.net.HostRecord;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Holds a leader's snapshot back from Raft until this replica has stored the ciphertexts and the blocks that it covers.
  * Raft sends a dropped snapshot again. Confined to the Raft thread.
  *
- * <p>An offer of a newer snapshot would void the one that is held. Offers are therefore dropped while another thread
- * fetches the ciphertexts, and the blocks are fetched on the Raft thread.
+ * <p>Another thread fetches them. Meanwhile the leader's offers become heartbeats: one of a newer snapshot would void the
+ * one that is held, and without a response the leader may lose its majority.
  */
 final class SnapshotGate implements AutoCloseable {
     private final HistoryFetcher historyFetcher;
@@ -28,7 +28,7 @@ final class SnapshotGate implements AutoCloseable {
             Executors.newSingleThreadExecutor(new DefaultThreadFactory("log-snapshot-fetcher", true));
     private boolean isFetching;
 
-    /** The snapshot whose ciphertexts were stored last. */
+    /** The snapshot whose ciphertexts and blocks were stored last. */
     private long fetchedIndex;
 
     SnapshotGate(
@@ -42,30 +42,28 @@ final class SnapshotGate implements AutoCloseable {
         this.raftThread = raftThread;
     }
 
-    /** Returns whether Raft may handle {@code message} now. If not, it may later run {@code retry} on the Raft thread. */
-    boolean admitMessage(RaftMessage message, HostRecord sender, Runnable retry) {
+    /** Returns what Raft handles instead of {@code message}. If that is null, {@code retry} may later run on the Raft thread. */
+    @Nullable
+    RaftMessage filterMessage(RaftMessage message, HostRecord sender, Runnable retry) {
         if (!(message instanceof InstallSnapshotRequest request)) {
-            return true;
+            return message;
+        }
+        if (isFetching) {
+            return CatchUp.createHeartbeat(request);
         }
         SnapshotChunk snapshot = request.getSnapshotChunk();
-        if (isFetching || snapshot == null) {
-            return !isFetching;
+        if (snapshot == null || snapshot.getIndex() == fetchedIndex) {
+            return message;
         }
-        if (snapshot.getIndex() != fetchedIndex) {
-            isFetching = true;
-            fetchThread.execute(() -> fetchCiphertexts(snapshot, sender, retry));
-            return false;
-        }
-        try {
-            return historyFetcher.fetchSnapshotHistory(snapshot, sender);
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
+        isFetching = true;
+        fetchThread.execute(() -> fetchContent(snapshot, sender, retry));
+        return null;
     }
 
-    private void fetchCiphertexts(SnapshotChunk snapshot, HostRecord sender, Runnable retry) {
+    private void fetchContent(SnapshotChunk snapshot, HostRecord sender, Runnable retry) {
         try {
-            boolean isFetched = ciphertextFetcher.fetchSnapshotCiphertexts(snapshot, sender);
+            boolean isFetched = ciphertextFetcher.fetchSnapshotCiphertexts(snapshot, sender)
+                    && historyFetcher.fetchSnapshotHistory(snapshot, sender);
             raftThread.execute(() -> {
                 isFetching = false;
                 if (isFetched) {

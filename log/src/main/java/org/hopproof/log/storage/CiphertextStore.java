@@ -67,6 +67,7 @@ public final class CiphertextStore implements Closeable {
     private long generation;
     private volatile @Nullable Database database;
     private boolean isClosed;
+    private volatile boolean hasReadError;
 
     /** A file that SQLite finds corrupt is kept as {@code ciphertexts.db.corrupt}, and the store starts empty. */
     public CiphertextStore(Path dataDirectory) throws IOException {
@@ -167,10 +168,19 @@ public final class CiphertextStore implements Closeable {
             return rows.isEmpty() ? null : rows.get(0);
         } catch (IOException e) {
             if (!Database.isCorruption(e)) {
+                if (!hasReadError) {
+                    LOGGER.warn("cannot read a ciphertext: {}", e.getMessage());
+                }
+                hasReadError = true;
                 throw new UncheckedIOException(e);
             }
             return null;
         }
+    }
+
+    /** Returns whether a read has failed since the file was opened. */
+    public boolean hasReadError() {
+        return hasReadError;
     }
 
     /** Keeps the stored ciphertexts of {@code registers} for two more generations, and returns the others. */

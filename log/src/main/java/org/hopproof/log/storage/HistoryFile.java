@@ -34,6 +34,12 @@ public final class HistoryFile implements Closeable {
     /** A block's head, and the offset after its record. */
     private record Position(ChainHead head, long endOffset) {}
 
+    /** Runs before each read of a stored block. A test injects a disk fault there. */
+    @FunctionalInterface
+    public interface ReadObserver {
+        void observeRead() throws IOException;
+    }
+
     private final Path path;
     private final FileChannel blocks;
     private final FileChannel index;
@@ -44,6 +50,8 @@ public final class HistoryFile implements Closeable {
     private final NavigableSet<Long> damagedHeights = new ConcurrentSkipListSet<>();
     private long rewindCount = 1;
     private boolean hasForkedCopy;
+    private volatile boolean hasReadError;
+    private volatile ReadObserver readObserver = () -> {};
 
     public HistoryFile(Path dataDirectory, byte[] federationKey) throws IOException {
         path = dataDirectory.resolve(FILE_NAME);
@@ -79,6 +87,15 @@ public final class HistoryFile implements Closeable {
     public long getHeight() {
         Long damagedHeight = damagedHeights.ceiling(0L);
         return damagedHeight == null ? head.height() : damagedHeight - 1;
+    }
+
+    /** Returns whether a read has failed since the file was opened. Takes no lock. */
+    public boolean hasReadError() {
+        return hasReadError;
+    }
+
+    public void setReadObserver(ReadObserver observer) {
+        readObserver = observer;
     }
 
     /** Returns the height of the last stored block, which may be above a damaged one. */
@@ -174,10 +191,21 @@ public final class HistoryFile implements Closeable {
         if (height < 1 || height > head.height() || damagedHeights.contains(height)) {
             return null;
         }
-        Block block = readIndexedBlock(height);
-        if (block == null) {
-            rebuildIndex(height);
+        Block block;
+        try {
+            readObserver.observeRead();
             block = readIndexedBlock(height);
+            if (block == null) {
+                rebuildIndex(height);
+                block = readIndexedBlock(height);
+            }
+        } catch (IOException e) {
+            // This is not damage: a repair finds its offset by reading, and would overwrite intact blocks.
+            if (!hasReadError && blocks.isOpen()) {
+                LOGGER.warn("cannot read block {} in {}: {}", height, path, e.getMessage());
+            }
+            hasReadError = true;
+            throw e;
         }
         if (block == null) {
             LOGGER.warn("block {} in {} is damaged; it is fetched again", height, path);

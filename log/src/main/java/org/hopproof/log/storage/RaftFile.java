@@ -15,9 +15,11 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeUnit;
 import org.hopproof.core.crypto.Sha256;
 import org.hopproof.net.Binary;
 import org.hopproof.net.DurableFiles;
@@ -37,6 +39,7 @@ import org.jspecify.annotations.Nullable;
 public final class RaftFile implements RaftStore, Closeable {
     public static final String FILE_NAME = "raft.wal";
     private static final int FORMAT_VERSION = 1;
+    private static final int SYNC_SAMPLE_COUNT = 5;
     private static final byte[] NO_DIGEST = new byte[Sha256.LENGTH];
 
     /** Makes appended records durable. */
@@ -66,7 +69,11 @@ public final class RaftFile implements RaftStore, Closeable {
     private @Nullable FileChannel channel;
 
     /** Completes with the digest of the new file. */
-    private @Nullable CompletableFuture<byte[]> compaction;
+    private volatile @Nullable CompletableFuture<byte[]> compaction;
+
+    private final long[] recentSyncNanos = new long[SYNC_SAMPLE_COUNT];
+    private int syncCursor;
+    private volatile long medianSyncNanos;
 
     private volatile @Nullable IOException failure;
 
@@ -198,9 +205,20 @@ public final class RaftFile implements RaftStore, Closeable {
                 output.writeInt(term).writeLong(firstIndex), getEntriesFrom(firstIndex), RaftCodec::writeEntry));
     }
 
+    /** Returns whether the next {@link #flush} replaces the file. Thread-safe. */
+    public boolean hasWrittenSnapshot() {
+        CompletableFuture<byte[]> pending = compaction;
+        return pending != null && pending.isDone();
+    }
+
+    /** Returns the median duration of the last {@value #SYNC_SAMPLE_COUNT} syncs. Thread-safe. */
+    public long getMedianSyncMillis() {
+        return TimeUnit.NANOSECONDS.toMillis(medianSyncNanos);
+    }
+
     @Override
     public void flush() throws IOException {
-        if (compaction != null && compaction.isDone()) {
+        if (hasWrittenSnapshot()) {
             finishCompaction();
         }
         if (isDirty || failure != null) {
@@ -214,7 +232,13 @@ public final class RaftFile implements RaftStore, Closeable {
             throw new IOException("the file is closed");
         }
         Records.writeBytes(channel, channel.size(), Records.encodeRecord(record));
+        long startNanos = System.nanoTime();
         syncer.syncFile(channel);
+        recentSyncNanos[syncCursor] = System.nanoTime() - startNanos;
+        syncCursor = (syncCursor + 1) % SYNC_SAMPLE_COUNT;
+        long[] sorted = recentSyncNanos.clone();
+        Arrays.sort(sorted);
+        medianSyncNanos = sorted[SYNC_SAMPLE_COUNT / 2];
     }
 
     private Path getNewPath() {

@@ -13,7 +13,7 @@ import org.hopproof.net.rpc.RpcClient;
  * @param lastLogTerm with {@code lastLogIndex}, the position by which logs are compared
  * @param height the number of blocks applied
  * @param historyHeight the number of blocks in its history file
- * @param detail what a recovering replica is waiting for, or empty
+ * @param detail what a recovering replica is waiting for, and any fault of its disk; otherwise empty
  */
 public record ReplicaStatus(
         State state,

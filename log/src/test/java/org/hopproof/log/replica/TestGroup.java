@@ -25,6 +25,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
+import java.util.function.IntFunction;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -56,12 +57,15 @@ final class TestGroup implements AutoCloseable {
     final Federation federation;
 
     private final Path root;
-    private final LogReplica.Internals internals;
+    private final IntFunction<LogReplica.Internals> internals;
     private final Map<Integer, LogReplica> running = new HashMap<>();
     private final List<RemoteLogClient> clients = new ArrayList<>();
     private final Set<Link> cutLinks = ConcurrentHashMap.newKeySet();
     private final Map<Channel, Link> channels = new ConcurrentHashMap<>();
     private final Map<Link, Integer> writeCounts = new ConcurrentHashMap<>();
+    private final Map<List<Address>, RateLimitedLink> limitedLinks = new ConcurrentHashMap<>();
+    private final Clock clock;
+    private volatile long linkBytesPerSecond = RateLimitedLink.UNLIMITED;
 
     /** One loopback address for each group, so that concurrent groups cannot take each other's ports. */
     private final String loopbackHost = InetAddress.getByAddress(ByteBuffer.allocate(4)
@@ -79,8 +83,14 @@ final class TestGroup implements AutoCloseable {
     }
 
     TestGroup(Path root, int replicaCount, LogReplica.Internals internals) throws IOException {
+        this(root, replicaCount, index -> internals, Clock.SYSTEM);
+    }
+
+    TestGroup(Path root, int replicaCount, IntFunction<LogReplica.Internals> internals, Clock clock)
+            throws IOException {
         this.root = root;
         this.internals = internals;
+        this.clock = clock;
         for (int index = 0; index < replicaCount; index++) {
             createReplica();
         }
@@ -128,18 +138,20 @@ final class TestGroup implements AutoCloseable {
 
     void start(int... indices) throws IOException {
         for (int index : indices) {
-            start(index, internals);
+            start(index, internals.apply(index));
         }
     }
 
     void start(int index, LogReplica.Internals replaced) throws IOException {
-        Environment environment = new Environment(Clock.SYSTEM, (target, pipeline) -> {
+        Address source = records.get(index).address();
+        Environment environment = new Environment(clock, (target, pipeline) -> {
             Channel channel = pipeline.channel();
             channels.put(channel, new Link(index, target));
             channel.closeFuture().addListener(ignored -> channels.remove(channel));
             if (cutLinks.contains(new Link(index, target))) {
                 channel.close();
             }
+            pipeline.addFirst(getLimitedLink(source, target).createHandler(getLimitedLink(target, source)));
             pipeline.addFirst(new ChannelOutboundHandlerAdapter() {
                 @Override
                 public void write(ChannelHandlerContext context, Object message, ChannelPromise promise) {
@@ -149,6 +161,16 @@ final class TestGroup implements AutoCloseable {
             });
         });
         running.put(index, LogReplica.start(getConfig(index), environment, replaced, getMarkerLocation(index)));
+    }
+
+    private RateLimitedLink getLimitedLink(Address source, Address target) {
+        return limitedLinks.computeIfAbsent(
+                List.of(source, target), ignored -> new RateLimitedLink(() -> linkBytesPerSecond));
+    }
+
+    /** Limits each direction between any two replicas, or none with {@link RateLimitedLink#UNLIMITED}. */
+    void limitLinks(long bytesPerSecond) {
+        linkBytesPerSecond = bytesPerSecond;
     }
 
     private DiskMarker.Location getMarkerLocation(int index) {
