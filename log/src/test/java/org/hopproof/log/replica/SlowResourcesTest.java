@@ -16,12 +16,13 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.locks.LockSupport;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
 import org.hopproof.log.register.Transaction;
 import org.hopproof.log.register.Writers;
 import org.hopproof.log.storage.RaftFile;
 import org.hopproof.net.Clock;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
@@ -105,12 +106,40 @@ class SlowResourcesTest {
         }
     }
 
+    @Test
+    void readAtALeaderWithoutSuccessorOutlastsASlowSync(@TempDir Path root) throws Exception {
+        AtomicReference<CompletableFuture<Void>> nextSync = new AtomicReference<>();
+        RaftFile.Syncer syncer = channel -> {
+            CompletableFuture<Void> started = nextSync.getAndSet(null);
+            if (started != null) {
+                started.complete(null);
+                delaySync(TimeUnit.SECONDS.toNanos(3));
+            }
+        };
+        try (TestGroup single =
+                new TestGroup(root, 1, new LogReplica.Internals(8192, RecoveryRule::decideSafely, syncer))) {
+            single.listAsns(1, 1);
+            CompletableFuture<Void> started = new CompletableFuture<>();
+            nextSync.set(started);
+            single.getOperator().appendAll(single.createListing(2));
+            started.get(90, TimeUnit.SECONDS);
+
+            assertThat(single.getReplica(0).clients.waitUntilCurrent()).succeedsWithin(90, TimeUnit.SECONDS);
+        }
+    }
+
     private LogReplica.Internals createInternals(int index) {
         return new LogReplica.Internals(ENTRIES_PER_SNAPSHOT, RecoveryRule::decideSafely, channel -> {
             if (slowDisks.contains(index)) {
-                LockSupport.parkNanos(SLOW_SYNC_NANOS);
+                delaySync(SLOW_SYNC_NANOS);
             }
         });
+    }
+
+    private static void delaySync(long nanos) {
+        new CompletableFuture<Void>()
+                .completeOnTimeout(null, nanos, TimeUnit.NANOSECONDS)
+                .join();
     }
 
     private void injectFault(Fault fault) throws Exception {
