@@ -5,12 +5,15 @@ import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import org.hopproof.core.BadInputException;
 import org.hopproof.core.path.Asn;
 import org.hopproof.net.Json;
 import org.hopproof.node.Node;
 import org.hopproof.prover.ProverUnavailableException;
 import org.hopproof.prover.state.Change;
+import org.hopproof.prover.state.ChangeFailedException;
+import org.hopproof.prover.state.StateDriver;
 import org.hopproof.prover.state.StateStatus;
 import org.hopproof.prover.state.StateView;
 import org.hopproof.prover.state.States;
@@ -39,13 +42,15 @@ public final class ApiRequest {
     private final Query query;
     private final byte[] body;
     private final String credential;
+    private final Caller caller;
 
-    ApiRequest(Node node, Access access, Query query, byte[] body, String credential) {
+    ApiRequest(Node node, Access access, Query query, byte[] body, String credential, Caller caller) {
         this.node = node;
         this.access = access;
         this.query = query;
         this.body = body;
         this.credential = credential;
+        this.caller = caller;
     }
 
     public Node getNode() {
@@ -85,9 +90,41 @@ public final class ApiRequest {
         return state;
     }
 
-    /** Applies {@code change} only to a record that accepts this request's credential. It completes off the driver's thread. */
+    /** Raises {@link ChangeFailedException} if the caller may have given up the request. */
+    void checkCaller() {
+        checkCaller(false);
+    }
+
+    private void checkCaller(boolean ignoresTimeout) {
+        if (!caller.isConnected()) {
+            throw new ChangeFailedException(node.getAsn(), "the client has closed its connection", false);
+        }
+        if (!ignoresTimeout && caller.hasTimedOut()) {
+            throw new ChangeFailedException(
+                    node.getAsn(),
+                    "the request may have waited for " + StateDriver.CHANGE_TIMEOUT_SECONDS
+                            + " s, as during a pause of this host; try again",
+                    false);
+        }
+    }
+
+    /**
+     * Applies {@code change} only while the caller waits, and to a record that accepts this request's credential. It
+     * completes off the driver's thread.
+     */
     CompletableFuture<Change.Receipt> submitChange(Change change) {
+        return submitChange(change, state -> false);
+    }
+
+    /**
+     * For a change that follows a long check.
+     *
+     * @param isUnchanged whether a record has nothing to undo that is newer than a {@link #checkCaller}. The timeout does
+     *     not apply to such a record
+     */
+    CompletableFuture<Change.Receipt> submitChange(Change change, Predicate<NetworkState> isUnchanged) {
         Change.Update checked = (state, context) -> {
+            checkCaller(isUnchanged.test(state));
             if (States.authenticate(state, credential) != access) {
                 throw new ReplacedCredentialException(node.getAsn());
             }

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.hopproof.core.BadInputException;
 import org.hopproof.formats.text.JsonValues;
 import org.hopproof.prover.budget.Budget;
@@ -26,7 +27,7 @@ final class BudgetEndpoints {
 
     record RotationBody(@Nullable Long overlapSeconds) {}
 
-    record RotationResult(long asn, @Nullable String overlapEnd, boolean replicated) {}
+    record RotationResult(long asn, @Nullable String overlapEnd, boolean isRepetition, boolean replicated) {}
 
     @FunctionalInterface
     private interface BudgetChange {
@@ -110,9 +111,19 @@ final class BudgetEndpoints {
                 ? null
                 : request.readBody(RotationBody.class).overlapSeconds();
         Duration overlap = overlapSeconds == null ? Budget.DEFAULT_OVERLAP : Duration.ofSeconds(overlapSeconds);
-        return request.submitChange(AccessChanges.rotateTokenKey(overlap)).thenApply(receipt -> {
+        Change rotation = request.getQuery().getFlag(ApiRequest.FORCE)
+                ? AccessChanges.rotateTokenKey(overlap)
+                : AccessChanges.rotateTokenKeyOnce(overlap);
+        // An update runs again if another write gets in first. The last run gives the result.
+        AtomicBoolean isRepetition = new AtomicBoolean();
+        Change.Update update = (state, context) -> {
+            NetworkState rotated = rotation.update().apply(state, context);
+            isRepetition.set(rotated.getBudget().equals(state.getBudget()));
+            return rotated;
+        };
+        return request.submitChange(Change.of(update)).thenApply(receipt -> {
             LinkTokenList tokens = request.getNode().getBudget().exportLinkTokens(new int[0], false);
-            return new RotationResult(tokens.asn(), tokens.overlapEnd(), true);
+            return new RotationResult(tokens.asn(), tokens.overlapEnd(), isRepetition.get(), true);
         });
     }
 }

@@ -22,7 +22,7 @@ final class BufferedExchange implements Exchange {
     /** Returns what an {@link Endpoint.Handler} may return. */
     @FunctionalInterface
     interface BodyHandler {
-        Object handleBody(byte[] body) throws IOException;
+        Object handleBody(byte[] body, Caller caller) throws IOException;
     }
 
     private final HttpConnection connection;
@@ -60,7 +60,10 @@ final class BufferedExchange implements Exchange {
     public void onRequestEnd() {
         isHandlerStarted = true;
         connection.cancelTimeout();
-        CompletableFuture.supplyAsync(() -> callHandler(handler, body.toByteArray()), workers)
+        Caller caller = connection.createCaller();
+        // The event loop first reads a close that has arrived with the request.
+        CompletableFuture.runAsync(() -> {}, connection.getChannel().eventLoop())
+                .thenApplyAsync(unused -> callHandler(handler, body.toByteArray(), caller), workers)
                 .thenCompose(stage -> stage)
                 .thenApplyAsync(BufferedExchange::toResponse, workers)
                 .orTimeout(HANDLER_TIMEOUT_SECONDS, TimeUnit.SECONDS)
@@ -82,9 +85,9 @@ final class BufferedExchange implements Exchange {
         connection.sendResponse(response);
     }
 
-    static CompletionStage<?> callHandler(BodyHandler handler, byte[] body) {
+    static CompletionStage<?> callHandler(BodyHandler handler, byte[] body, Caller caller) {
         try {
-            Object value = handler.handleBody(body);
+            Object value = handler.handleBody(body, caller);
             return value instanceof CompletionStage<?> stage ? stage : CompletableFuture.completedFuture(value);
         } catch (IOException e) {
             throw new CompletionException(e);

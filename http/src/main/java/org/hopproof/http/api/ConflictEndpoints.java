@@ -63,7 +63,11 @@ final class ConflictEndpoints {
         }
         Prover prover = request.getNode().getProver();
         // The log's record may have other credentials, so this change does not check the request's again.
-        return prover.submitChange(Change.resolveConflict(Labels.parse(Side.class, "keep", keep) == Side.HOST))
+        Change resolution = Change.resolveConflict(Labels.parse(Side.class, "keep", keep) == Side.HOST);
+        return prover.submitChange(resolution.andThen(Change.of((state, context) -> {
+                    request.checkCaller();
+                    return state;
+                })))
                 .thenApplyAsync(receipt ->
                         new Resolution(Asn.toLong(prover.getAsn()), receipt.epoch(), receipt.policyVersion()));
     }

@@ -128,7 +128,7 @@ final class Dispatcher {
         return (node, access, credential, query, connection) -> new BufferedExchange(
                 connection,
                 poolSelector.apply(access),
-                body -> handler.handleRequest(new ApiRequest(node, access, query, body, credential)));
+                (body, caller) -> handler.handleRequest(new ApiRequest(node, access, query, body, credential, caller)));
     }
 
     void addOperation(HttpMethod method, String path, Access access, ExchangeFactory factory) {
@@ -242,16 +242,17 @@ final class Dispatcher {
         return new BufferedExchange(
                 connection,
                 pool,
-                body -> syncLog(node)
+                (body, caller) -> syncLog(node)
                         .thenComposeAsync(
                                 unused -> BufferedExchange.callHandler(
-                                        content -> {
+                                        (content, sender) -> {
                                             // The sync may have brought a replacement of the credential.
                                             authorizeRequest(operation, node, credential, query, true);
                                             return handler.handleRequest(
-                                                    new ApiRequest(node, access, query, content, credential));
+                                                    new ApiRequest(node, access, query, content, credential, sender));
                                         },
-                                        body),
+                                        body,
+                                        caller),
                                 pool));
     }
 

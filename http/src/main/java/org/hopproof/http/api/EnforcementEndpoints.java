@@ -81,6 +81,7 @@ record EnforcementEndpoints(Host host, Enforcement enforcement, LeakTracker leak
     /** Concerns only this host and the present outage, so nothing is saved or logged. */
     private CompletableFuture<Release> releaseHolds(ApiRequest request) {
         request.getQuery().checkNames();
+        request.checkCaller();
         long asn = Asn.toLong(request.getNode().getAsn());
         return request.getNode().getWatchedTable().releaseHolds().thenApplyAsync(count -> new Release(asn, count));
     }

@@ -12,7 +12,7 @@ import org.hopproof.net.Transport;
 final class EventLoopMonitor implements AutoCloseable {
     static final int STALL_SECONDS = 5;
 
-    private record Heartbeat(EventLoop eventLoop, AtomicLong lastNanos, Future<?> task) {
+    private record Heartbeat(EventLoop eventLoop, AtomicLong lastNanos, AtomicLong previousNanos, Future<?> task) {
         boolean isStalled() {
             return eventLoop.isShuttingDown()
                     || System.nanoTime() - lastNanos.get() > TimeUnit.SECONDS.toNanos(STALL_SECONDS);
@@ -27,10 +27,22 @@ final class EventLoopMonitor implements AutoCloseable {
                 continue;
             }
             AtomicLong lastNanos = new AtomicLong(System.nanoTime());
-            Future<?> task =
-                    eventLoop.scheduleWithFixedDelay(() -> lastNanos.set(System.nanoTime()), 1, 1, TimeUnit.SECONDS);
-            heartbeats.add(new Heartbeat(eventLoop, lastNanos, task));
+            AtomicLong previousNanos = new AtomicLong(lastNanos.get());
+            Future<?> task = eventLoop.scheduleWithFixedDelay(
+                    () -> previousNanos.set(lastNanos.getAndSet(System.nanoTime())), 1, 1, TimeUnit.SECONDS);
+            heartbeats.add(new Heartbeat(eventLoop, lastNanos, previousNanos, task));
         }
+    }
+
+    /**
+     * Returns the longest time for which data that is read now may have waited in a socket. After a pause, a heartbeat can
+     * precede the first read, so the time counts from the one before it.
+     */
+    long getMaxReadDelayNanos() {
+        long nowNanos = System.nanoTime();
+        return heartbeats.stream()
+                .mapToLong(heartbeat -> nowNanos - heartbeat.previousNanos().get())
+                .reduce(0, Math::max);
     }
 
     int countStalledLoops() {

@@ -22,12 +22,14 @@ import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.handler.codec.http.TooLongHttpLineException;
+import io.netty.handler.ssl.SslHandler;
 import java.io.IOException;
 import java.util.Objects;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import org.hopproof.core.BadInputException;
+import org.hopproof.net.Clock;
 import org.hopproof.net.TaskGuard;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -49,6 +51,13 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     private final Channel channel;
     private final Dispatcher dispatcher;
     private final ConnectionTable connections;
+    private final EventLoopMonitor eventLoops;
+    private final Clock clock;
+
+    /** When the connection was accepted, or its last response was sent. */
+    private long idleStartNanos = System.nanoTime();
+
+    private boolean hasResponded;
     private Exchange exchange = Exchange.DISCARD;
     private @Nullable Future<?> timeout;
     private @Nullable Future<?> credentialCheck;
@@ -64,7 +73,15 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     private boolean isChunked;
     private boolean isContinueExpected;
 
-    HttpConnection(Channel channel, Dispatcher dispatcher, ConnectionTable connections) {
+    /** @param eventLoops those that accept and read connections */
+    HttpConnection(
+            Channel channel,
+            Dispatcher dispatcher,
+            ConnectionTable connections,
+            EventLoopMonitor eventLoops,
+            Clock clock) {
+        this.eventLoops = eventLoops;
+        this.clock = clock;
         this.connections = connections;
         lastWrite = channel.newSucceededFuture();
         this.channel = channel;
@@ -74,6 +91,15 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
 
     Channel getChannel() {
         return channel;
+    }
+
+    /** Dates the request that has just been read. A client sends none before a TLS handshake or the previous response. */
+    Caller createCaller() {
+        long readDelayNanos = eventLoops.getMaxReadDelayNanos();
+        if (hasResponded || channel.pipeline().get(SslHandler.class) != null) {
+            readDelayNanos = Math.min(readDelayNanos, System.nanoTime() - idleStartNanos);
+        }
+        return new Caller(channel::isActive, clock, readDelayNanos);
     }
 
     @Override
@@ -224,6 +250,8 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     }
 
     private void sendHead(HttpResponse message, String contentType) {
+        idleStartNanos = System.nanoTime();
+        hasResponded = true;
         message.headers()
                 .set(HttpHeaderNames.CONTENT_TYPE, contentType)
                 .set(HttpHeaderNames.CACHE_CONTROL, HttpHeaderValues.NO_STORE)

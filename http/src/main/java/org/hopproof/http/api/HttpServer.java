@@ -11,6 +11,7 @@ import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.Objects;
 import org.hopproof.net.Address;
+import org.hopproof.net.Clock;
 import org.hopproof.net.Transport;
 import org.hopproof.node.Host;
 
@@ -25,6 +26,8 @@ public final class HttpServer implements AutoCloseable {
 
     private final ConnectionTable connections = new ConnectionTable();
     private final EventLoopMonitor eventLoops = new EventLoopMonitor();
+    private final EventLoopMonitor ownEventLoops = new EventLoopMonitor();
+    private final Clock clock;
     private final ListenerSecurity security;
     private final Transport transport;
     private final WorkerPools workers = new WorkerPools();
@@ -32,6 +35,7 @@ public final class HttpServer implements AutoCloseable {
     private final Address address;
 
     private HttpServer(HttpSettings settings, Host host, NodeServices services) throws IOException {
+        clock = host.getClock();
         security = new ListenerSecurity(settings, host.getIdentity());
         dispatcher = new Dispatcher(host, new OriginGuard(settings), workers);
         new VerdictEndpoints(host, services.leaks(), workers).addTo(dispatcher);
@@ -68,6 +72,7 @@ public final class HttpServer implements AutoCloseable {
         addResource("/icon.svg", "icon.svg", "image/svg+xml");
         addResource("/openapi.yaml", "openapi.yaml", "application/yaml");
         transport = new Transport("http", 2, Transport.Interceptor.NONE);
+        ownEventLoops.addTransport(transport);
         monitorTransport(transport);
         monitorTransport(host.getTransport());
         try {
@@ -103,7 +108,7 @@ public final class HttpServer implements AutoCloseable {
                 .addLast(
                         security.createHandler(),
                         new HttpServerCodec(limits),
-                        new HttpConnection(channel, dispatcher, connections));
+                        new HttpConnection(channel, dispatcher, connections, ownEventLoops, clock));
     }
 
     /** Makes {@code /health} fail while an event loop of {@code monitored} has terminated or is stalled. */
@@ -123,6 +128,7 @@ public final class HttpServer implements AutoCloseable {
     @Override
     public void close() {
         eventLoops.close();
+        ownEventLoops.close();
         transport.close();
         workers.close();
     }

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.hopproof.core.BadInputException;
 import org.hopproof.core.Labels;
 import org.hopproof.core.path.Asn;
@@ -156,16 +157,21 @@ record PolicyEndpoints(NodeServices services) {
         }
         boolean isDryRun = query.getFlag("dry_run");
         if (query.getFlag(ApiRequest.FORCE) && !isDryRun) {
-            return commitEdit(request, isComplete, checkedEdit);
+            return commitEdit(request, isComplete, checkedEdit, state -> false);
         }
         NetworkState base = findBaseRecord(request);
+        if (!isDryRun) {
+            request.checkCaller();
+        }
+        // The preview of a large table may outlast the timeout.
+        Predicate<NetworkState> isUnchanged = state -> state.getPolicy().equals(base.getPolicy());
         CompletableFuture<ObjectNode> report =
                 previewChange(request.getNode(), base, checkedEdit.apply(base), maxRouteCount);
         return isDryRun
                 ? report
                 : report.<ApiResponse>thenCompose(preview -> preview.hasNonNull(REFUSAL_FIELD)
                         ? CompletableFuture.completedFuture(createRefusal(preview))
-                        : commitEdit(request, isComplete, checkedEdit));
+                        : commitEdit(request, isComplete, checkedEdit, isUnchanged));
     }
 
     private static ApiResponse createRefusal(ObjectNode preview) {
@@ -178,7 +184,10 @@ record PolicyEndpoints(NodeServices services) {
     }
 
     private static CompletableFuture<ApiResponse> commitEdit(
-            ApiRequest request, boolean isComplete, Function<NetworkState, Policy> edit) {
+            ApiRequest request,
+            boolean isComplete,
+            Function<NetworkState, Policy> edit,
+            Predicate<NetworkState> isUnchanged) {
         // An update runs again if another write gets in first. The last run gives the report.
         AtomicReference<@Nullable ObjectNode> report = new AtomicReference<>();
         Change.Update update = (state, context) -> {
@@ -187,7 +196,8 @@ record PolicyEndpoints(NodeServices services) {
             return PolicyChanges.replacePolicy(state, policy, context.wallMillis());
         };
         return request.submitChange(
-                        new Change(isComplete ? Change.Kind.WHOLE_POLICY : Change.Kind.ORDINARY, update, false))
+                        new Change(isComplete ? Change.Kind.WHOLE_POLICY : Change.Kind.ORDINARY, update, false),
+                        isUnchanged)
                 .thenApply(receipt -> ApiResponse.ofJson(
                         HttpResponseStatus.OK,
                         requireNonNull(report.get())

@@ -482,6 +482,7 @@ paths:
     post:
       operationId: rotateTokenKey
       summary: Draws a new token key (operator)
+      description: During an overlap, a repetition of its rotation changes nothing, and another one needs force or an overlap of 0.
       parameters: [$ref: "#/components/parameters/Force"]
       requestBody:
         required: false
@@ -997,6 +998,7 @@ components:
       properties:
         asn: {$ref: "#/components/schemas/Asn"}
         overlap_end: {type: string, format: date-time, nullable: true}
+        is_repetition: {type: boolean, description: "In the response to a rotation: whether it repeated the last one, and drew no key"}
         replicated: {type: boolean, deprecated: true, description: Always true where present}
         links:
           type: array

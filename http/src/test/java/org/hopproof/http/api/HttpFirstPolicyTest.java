@@ -56,6 +56,7 @@ class HttpFirstPolicyTest extends HttpTestBase {
                         Access.OPERATOR,
                         new Query("/policy"),
                         body.getBytes(StandardCharsets.UTF_8),
-                        credential));
+                        credential,
+                        new Caller(() -> true, fixture.host.getClock(), 0)));
     }
 }

@@ -7,6 +7,8 @@ import static org.hopproof.net.Polling.waitUntil;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.netty.handler.codec.http.HttpMethod;
 import java.io.IOException;
+import java.net.Socket;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -41,6 +43,7 @@ import org.hopproof.net.Clock;
 import org.hopproof.net.Environment;
 import org.hopproof.net.Fingerprint;
 import org.hopproof.net.Identity;
+import org.hopproof.net.Json;
 import org.hopproof.net.Transport;
 import org.hopproof.net.WallClock;
 import org.hopproof.node.Host;
@@ -54,6 +57,8 @@ import org.hopproof.prover.state.Change;
 import org.hopproof.prover.state.EnforcementChanges;
 import org.hopproof.prover.state.HostChanges;
 import org.hopproof.prover.state.WriterKey;
+import org.hopproof.prover.state.proto.BudgetConfig;
+import org.hopproof.prover.state.proto.NetworkState;
 import org.hopproof.prover.store.Access;
 import org.hopproof.prover.store.Provisioning;
 import org.hopproof.prover.store.Provisioning.ProvisionedNetwork;
@@ -64,6 +69,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Two hosts of one network, of which the second lags behind the log. */
 @Timeout(300)
@@ -131,6 +138,71 @@ class HttpStandbyTest {
         assertThat(standby.client.get(path, JsonNode.class))
                 .isNotEqualTo(before)
                 .isEqualTo(first.client.get(path, JsonNode.class));
+    }
+
+    /** The standby's write of the earlier change reaches the log after the later change, and is then planned again. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+                    true  | PATCH | policy            | {"providers": [64502]}        | {"providers": [64503]}
+                    false | PATCH | policy            | {"providers": [64502]}        | {"providers": [64503]}
+                    true  | PATCH | policy?force=true | {"customers": [64502]}        | {"customers": [64503]}
+                    false | PATCH | policy?force=true | {"customers": [64502]}        | {"customers": [64503]}
+                    true  | PUT   | enforcement/mode  | {"mode": "report_only"}       | {"mode": "enforce"}
+                    false | PUT   | enforcement/limit | {"max_unrouted_prefixes": 1}  | {"max_unrouted_prefixes": 2}
+                    false | PATCH | budget/settings   | {"guess_limit": 100}          | {"guess_limit": 0}
+                    """)
+    void abandonedChangeDoesNotFollowALaterOne(
+            boolean isClosed, String method, String path, String earlierBody, String laterBody) throws Exception {
+        standby.getProver().syncNow().join();
+        CompletableFuture<Void> delivery = new CompletableFuture<>();
+        standby.writeDelivery = delivery;
+        try (Socket socket = sendRequest(standby, method, path, earlierBody)) {
+            waitUntil(() -> delivery.getNumberOfDependents() > 0);
+            if (isClosed) {
+                socket.shutdownOutput();
+                assertThat(socket.getInputStream().read()).isNegative();
+            } else {
+                standby.wallOffsetMillis = 20_000;
+            }
+            first.client.send(HttpMethod.valueOf(method), path, Json.MAPPER.readTree(laterBody), JsonNode.class);
+            NetworkState expected = first.getProver().getView().cached();
+            delivery.complete(null);
+            standby.submitChange(Change.of((state, context) -> state));
+            NetworkState actual = standby.getProver().getView().cached();
+            assertThat(actual.getPolicy()).isEqualTo(expected.getPolicy());
+            assertThat(actual.getEnforcement()).isEqualTo(expected.getEnforcement());
+            assertThat(actual.getBudget()).isEqualTo(expected.getBudget());
+        }
+    }
+
+    private Socket sendRequest(TestHost target, String method, String path, String body) throws IOException {
+        Socket socket = new Socket("127.0.0.1", target.server.getAddress().port());
+        String request = String.join(
+                "\r\n",
+                method + " /v1/networks/" + ASN + "/" + path + " HTTP/1.1",
+                "Host: 127.0.0.1",
+                "Authorization: Bearer " + network.operatorCredential(),
+                "Content-Type: application/json",
+                "Content-Length: " + body.length(),
+                "",
+                body);
+        socket.getOutputStream().write(request.getBytes(StandardCharsets.UTF_8));
+        return socket;
+    }
+
+    @Test
+    void repeatedRotationKeepsBothTokenKeysUnlessItIsForced() throws Exception {
+        JsonNode result = first.client.post("tokens/rotate", null, JsonNode.class);
+        assertThat(result.path("is_repetition").asBoolean()).isFalse();
+        BudgetConfig rotated = first.getProver().getView().cached().getBudget();
+        result = standby.client.post("tokens/rotate", null, JsonNode.class);
+        assertThat(result.path("is_repetition").asBoolean()).isTrue();
+        assertThatThrownBy(() -> standby.client.post("tokens/rotate", Map.of("overlap_seconds", 60), JsonNode.class))
+                .hasMessageContaining("--force");
+        assertThat(standby.getProver().getView().cached().getBudget()).isEqualTo(rotated);
+        standby.client.post("tokens/rotate?force=true", null, JsonNode.class);
+        assertThat(standby.getProver().getView().cached().getBudget().getPreviousTokenKey())
+                .isEqualTo(rotated.getTokenKey());
     }
 
     @Test
@@ -208,6 +280,7 @@ class HttpStandbyTest {
         final Identity identity = Identity.generate();
         final Path directory;
         volatile long wallOffsetMillis;
+        volatile CompletableFuture<Void> writeDelivery = CompletableFuture.completedFuture(null);
         ApiClient client;
 
         private final RegisterClient registers = log.connect(identity.getFingerprint());
@@ -284,7 +357,7 @@ class HttpStandbyTest {
 
         @Override
         public CompletableFuture<TransactionOutcome> submit(Transaction transaction) {
-            return registers.submit(transaction);
+            return writeDelivery.thenCompose(unused -> registers.submit(transaction));
         }
 
         @Override

@@ -2,6 +2,7 @@ package org.hopproof.prover.state;
 
 import com.google.protobuf.ByteString;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
@@ -19,6 +20,9 @@ import org.jspecify.annotations.Nullable;
 public final class AccessChanges {
     public static final Duration MAX_OVERLAP = Duration.ofDays(365);
     public static final int MAX_BLOCKED_COUNT = 100_000;
+
+    /** A rotation counts as a repetition if its overlap would end this close to the running one. */
+    private static final Duration MAX_REPETITION_DELAY = Duration.ofHours(1);
 
     private AccessChanges() {}
 
@@ -64,6 +68,29 @@ public final class AccessChanges {
                         .setOverlapEndMillis(overlap.isZero() ? 0 : context.wallMillis() + overlap.toMillis())
                         .setTokenKey(States.generateSecret(
                                 context.random(), budget.getTokenKey().size()))));
+    }
+
+    /**
+     * Like {@link #rotateTokenKey}, but ends no running overlap early unless {@code overlap} is 0. The rotation that began that
+     * overlap may have failed and taken effect, and the routers then have only the previous tokens. So a repetition of it
+     * changes nothing, and any other rotation is refused.
+     */
+    public static Change rotateTokenKeyOnce(Duration overlap) {
+        Change rotation = rotateTokenKey(overlap);
+        return Change.of((state, context) -> {
+            long endMillis = state.getBudget().getOverlapEndMillis();
+            if (overlap.isZero() || endMillis <= context.wallMillis()) {
+                return rotation.update().apply(state, context);
+            }
+            long endDifferenceMillis = Math.abs(context.wallMillis() + overlap.toMillis() - endMillis);
+            if (endDifferenceMillis > Math.min(MAX_REPETITION_DELAY.toMillis(), overlap.toMillis() / 2)) {
+                throw new BadInputException("the tokens from before the last rotation work until "
+                        + Instant.ofEpochMilli(endMillis)
+                        + ", and another rotation would end them at once. If every router has a newer export, repeat it"
+                        + " with --force, or force=true in the API");
+            }
+            return state;
+        });
     }
 
     /** Overrides the configured limits; null returns to them. */

@@ -9,7 +9,7 @@ public final class ChangeFailedException extends RuntimeException {
     private final String detail;
     private final boolean isIndeterminate;
 
-    ChangeFailedException(int asn, String cause, boolean isIndeterminate) {
+    public ChangeFailedException(int asn, String cause, boolean isIndeterminate) {
         super(Asn.format(asn) + ": " + cause
                 + (isIndeterminate
                         ? "; the change may take effect until a later one is acknowledged"

@@ -41,6 +41,9 @@ import org.jspecify.annotations.Nullable;
  * network. A sync visits only the networks that have changed or have work, and all once a second.
  */
 public final class StateDriver implements AutoCloseable {
+    /** A change that has had no result for this long cannot take effect after the next acknowledged one. */
+    public static final int CHANGE_TIMEOUT_SECONDS = ChangeQueue.TIMEOUT_SECONDS;
+
     private static final long POLL_INTERVAL_MILLIS = 20;
     private static final long UPTIME_SAVE_INTERVAL_NANOS = TimeUnit.MINUTES.toNanos(1);
 
