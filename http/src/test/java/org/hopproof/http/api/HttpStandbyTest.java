@@ -7,6 +7,7 @@ import static org.hopproof.net.Polling.waitUntil;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.netty.handler.codec.http.HttpMethod;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.Socket;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -176,7 +177,8 @@ class HttpStandbyTest {
     }
 
     private Socket sendRequest(TestHost target, String method, String path, String body) throws IOException {
-        Socket socket = new Socket("127.0.0.1", target.server.getAddress().port());
+        Socket socket = new Socket(
+                InetAddress.getLoopbackAddress(), target.server.getAddress().port());
         String request = String.join(
                 "\r\n",
                 method + " /v1/networks/" + ASN + "/" + path + " HTTP/1.1",
