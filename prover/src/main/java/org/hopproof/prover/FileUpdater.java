@@ -5,18 +5,26 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Collectors;
 import org.hopproof.core.BadInputException;
 import org.hopproof.core.path.Asn;
 import org.hopproof.log.directory.Admission;
 import org.hopproof.log.directory.NetworkKeys;
+import org.hopproof.prover.budget.BudgetSettings;
+import org.hopproof.prover.migration.NetworkImport;
 import org.hopproof.prover.migration.OldData;
 import org.hopproof.prover.state.AccessFile;
 import org.hopproof.prover.state.NetworkOrigin;
+import org.hopproof.prover.state.StateStatus;
+import org.hopproof.prover.state.StateView;
+import org.hopproof.prover.state.States;
 import org.hopproof.prover.state.WriterKey;
 import org.hopproof.prover.state.proto.NetworkState;
+import org.hopproof.prover.state.proto.Writer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -26,15 +34,18 @@ final class FileUpdater {
 
     private final HostFiles files;
     private final WriterKey key;
+    private final BudgetSettings limits;
     private final List<NetworkOrigin> origins;
     private final List<Prover> provers;
     private final AtomicBoolean isUpdateDue = new AtomicBoolean();
     private boolean isStopped;
 
     /** {@code origins} and {@code provers} have one order. */
-    FileUpdater(HostFiles files, WriterKey key, List<NetworkOrigin> origins, List<Prover> provers) {
+    FileUpdater(
+            HostFiles files, WriterKey key, BudgetSettings limits, List<NetworkOrigin> origins, List<Prover> provers) {
         this.files = files;
         this.key = key;
+        this.limits = limits;
         this.origins = origins;
         this.provers = provers;
     }
@@ -55,6 +66,10 @@ final class FileUpdater {
         try {
             updateAccessFile();
             updateAdmissionFile();
+            if (files.hasRestoredLimits()
+                    && provers.stream().allMatch(prover -> hasLoggedLimits(prover) || hasLeft(prover))) {
+                Files.delete(files.getRestoredLimitsFile());
+            }
         } catch (IOException | BadInputException e) {
             LOGGER.warn("Cannot update the files in {}: {}", files.keyDirectory(), e.getMessage());
         }
@@ -64,12 +79,10 @@ final class FileUpdater {
     private void updateAccessFile() throws IOException {
         Set<Integer> enrolledAsns =
                 provers.stream().filter(this::isEnrolled).map(Prover::getAsn).collect(Collectors.toSet());
-        if (OldData.exists(files.dataDirectory()) && enrolledAsns.size() == provers.size()) {
-            AccessFile.createForHost(
-                            origins.stream().map(AccessFile.Network::of).toList())
-                    .save(files.getAccessFile());
-            OldData.moveAside(files.dataDirectory());
-        } else if (Files.exists(files.getAccessFile())) {
+        if (OldData.exists(files.dataDirectory()) && !enrolledAsns.isEmpty()) {
+            finishImports(enrolledAsns);
+        }
+        if (Files.exists(files.getAccessFile())) {
             AccessFile saved = AccessFile.load(files.getAccessFile());
             if (saved.networks().stream()
                     .anyMatch(network ->
@@ -77,6 +90,42 @@ final class FileUpdater {
                 saved.withoutFirstRecords(enrolledAsns::contains).save(files.getAccessFile());
             }
         }
+    }
+
+    /** Adds each network that has a record to the access file, and archives the old files once no other needs them. */
+    private void finishImports(Set<Integer> enrolledAsns) throws IOException {
+        Map<Long, AccessFile.Network> entries = new TreeMap<>();
+        if (Files.exists(files.getAccessFile())) {
+            AccessFile.load(files.getAccessFile()).networks().forEach(entry -> entries.put(entry.asn(), entry));
+        }
+        boolean isComplete = true;
+        for (int index = 0; index < origins.size(); index++) {
+            NetworkOrigin origin = origins.get(index);
+            if (enrolledAsns.contains(origin.asn()) || hasLeft(provers.get(index))) {
+                entries.put(Asn.toLong(origin.asn()), AccessFile.Network.of(origin));
+            } else if (origin instanceof NetworkImport) {
+                isComplete = false;
+            }
+        }
+        OldData.markPartlyImported(files.dataDirectory());
+        AccessFile.createForHost(List.copyOf(entries.values())).save(files.getAccessFile());
+        if (isComplete) {
+            OldData.moveAside(files.dataDirectory(), files.getIdentityFile());
+        }
+    }
+
+    /** Returns whether the log has a record of the network that does not list this host. */
+    private static boolean hasLeft(Prover prover) {
+        return prover.getView().status() == StateStatus.REMOVED;
+    }
+
+    private boolean hasLoggedLimits(Prover prover) {
+        StateView view = prover.getView();
+        NetworkState record = view.cached();
+        Writer listed = record == null ? null : States.findWriter(record, key.getFingerprint());
+        return (view.status() == StateStatus.READY || view.status() == StateStatus.NO_POLICY)
+                && listed != null
+                && listed.getConfiguredLimits().equals(States.toLimits(limits));
     }
 
     /** Returns whether the cached record lists this host under its own key. */

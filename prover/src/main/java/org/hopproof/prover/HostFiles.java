@@ -12,6 +12,7 @@ import org.hopproof.net.DurableFiles;
 import org.hopproof.net.Fingerprint;
 import org.hopproof.net.Identity;
 import org.hopproof.prover.budget.BudgetSettings;
+import org.hopproof.prover.migration.NetworkImport;
 import org.hopproof.prover.migration.OldData;
 import org.hopproof.prover.state.AccessFile;
 import org.hopproof.prover.state.NetworkOrigin;
@@ -23,6 +24,7 @@ import org.hopproof.prover.state.NetworkOrigin;
  * keyDirectory     host.pem          the TLS key, from which the key that decrypts the records derives
  *                  access.json       each network's pre-shared key, and its first record until the log has one
  *                  admission.json    the public keys of a host's only network
+ *                  limits.restored   empty; from a restore without the records until they list this host's limits
  * dataDirectory    records.db        the cached records
  *                  links.bin         the verifiers' answers and tokens
  *                  mirror.bin        the directory
@@ -58,13 +60,34 @@ public record HostFiles(Path keyDirectory, Path dataDirectory) {
         return keyDirectory.resolve(ADMISSION_FILE_NAME);
     }
 
-    /** Copies the key of version 0.4.0 or earlier from the data directory first. */
-    public Identity loadIdentity() throws IOException {
-        Path file = getIdentityFile();
+    public Path getRestoredLimitsFile() {
+        return keyDirectory.resolve("limits.restored");
+    }
+
+    /** See {@link org.hopproof.prover.state.LocalWriter#hasRestoredLimits}. */
+    public boolean hasRestoredLimits() {
+        return Files.exists(getRestoredLimitsFile());
+    }
+
+    /** Returns the file that has the host key, which version 0.4.0 and earlier kept in the data directory. */
+    public Path locateIdentityFile() {
         Path earlierFile = dataDirectory.resolve(IDENTITY_FILE_NAME);
-        if (Files.exists(earlierFile) && !Files.exists(file)) {
-            DurableFiles.writeSecret(file, Identity.load(earlierFile).toPem().getBytes(StandardCharsets.US_ASCII));
+        return Files.exists(earlierFile) && !Files.exists(getIdentityFile()) ? earlierFile : getIdentityFile();
+    }
+
+    /** Like {@link #readIdentity}, but also copies the key of version 0.4.0 or earlier to the key directory. */
+    public Identity loadIdentity() throws IOException {
+        Identity identity = readIdentity();
+        if (!Files.exists(getIdentityFile())) {
+            DurableFiles.writeSecret(getIdentityFile(), identity.toPem().getBytes(StandardCharsets.US_ASCII));
         }
+        return identity;
+    }
+
+    /** Writes no file. */
+    public Identity readIdentity() throws IOException {
+        Path file = locateIdentityFile();
+        Path earlierFile = dataDirectory.resolve(IDENTITY_FILE_NAME);
         if (!Files.exists(file)) {
             throw new BadInputException(file + " does not exist; run 'hopproof restore' with a backup");
         }
@@ -84,7 +107,13 @@ public record HostFiles(Path keyDirectory, Path dataDirectory) {
         if (Files.exists(getAccessFile())) {
             AccessFile.load(getAccessFile()).listOrigins().forEach(origin -> origins.put(origin.asn(), origin));
         }
-        OldData.listImports(dataDirectory, host, limits).forEach(origin -> origins.put(origin.asn(), origin));
+        // The access file gets an imported network when its store is archived, so only a downgrade brings back both.
+        boolean mayBeDowngraded = !OldData.isPartlyImported(dataDirectory);
+        for (NetworkImport old : OldData.listImports(dataDirectory, host, limits)) {
+            origins.put(
+                    old.asn(),
+                    mayBeDowngraded && !old.isBackup() && origins.containsKey(old.asn()) ? old.withoutCache() : old);
+        }
         if (origins.isEmpty()) {
             throw new BadInputException(
                     getAccessFile() + " does not exist; run 'hopproof init', or 'hopproof restore' with a backup");

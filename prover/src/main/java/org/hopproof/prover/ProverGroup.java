@@ -100,10 +100,16 @@ public final class ProverGroup implements QuestionHandler, Closeable {
                 .toList();
         provers.forEach(prover -> proverByAsn.put(prover.getAsn(), prover));
         stateCounts.set(State.STARTING.ordinal(), provers.size());
-        fileUpdater = new FileUpdater(files, key, origins, provers);
+        fileUpdater = new FileUpdater(files, key, limits, origins, provers);
         dispatcher = new ViewDispatcher(provers, proverByAsn, client, fileUpdater, unsynced.directory());
-        LocalWriter writer =
-                new LocalWriter(client.getFederation(), key, limits, new RetainingScheme(), clock, new SecureRandom());
+        LocalWriter writer = new LocalWriter(
+                client.getFederation(),
+                key,
+                limits,
+                new RetainingScheme(),
+                clock,
+                new SecureRandom(),
+                files.hasRestoredLimits());
         driver = new StateDriver(writer, origins, client, cache, dispatcher, executor);
         mirror = driver.getMirror();
         responder = new Responder(mirror, questionCounters);

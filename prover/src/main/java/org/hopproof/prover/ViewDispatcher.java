@@ -9,6 +9,7 @@ import org.hopproof.log.client.LogClient;
 import org.hopproof.log.directory.Directory;
 import org.hopproof.log.directory.NetworkKeys;
 import org.hopproof.prover.state.StateDriver;
+import org.hopproof.prover.state.StateStatus;
 import org.hopproof.prover.state.StateView;
 import org.hopproof.prover.state.States;
 import org.hopproof.prover.state.proto.NetworkState;
@@ -72,11 +73,14 @@ final class ViewDispatcher implements StateDriver.Listener {
         }
         NetworkState cached = view.cached();
         NetworkState earlier = prover.getView().cached();
+        boolean hasLeft =
+                view.status() == StateStatus.REMOVED && prover.getView().status() != StateStatus.REMOVED;
         prover.setView(view);
         if (record != null && previous != null && !record.getCredentials().equals(previous.getCredentials())) {
             credentialVersion.incrementAndGet();
         }
         if (haveKeysChanged
+                || hasLeft
                 || (cached != null
                         && (earlier == null || !cached.getWritersList().equals(earlier.getWritersList())))) {
             fileUpdater.requestUpdate();

@@ -7,11 +7,13 @@ import java.util.Arrays;
 import java.util.Base64;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Collectors;
 import org.hopproof.cli.member.ReportOptions;
 import org.hopproof.core.BadInputException;
 import org.hopproof.core.path.Asn;
 import org.hopproof.core.proof.TreeShape;
+import org.hopproof.log.audit.KeyHistory;
 import org.hopproof.log.client.RemoteLogClient;
 import org.hopproof.log.directory.Admission;
 import org.hopproof.log.directory.Commands;
@@ -193,16 +195,53 @@ public final class FederationCommand {
                             paramLabel = "REQUEST",
                             description = "Each member's admission.json, from 'init'.")
                     List<Path> requestFiles,
+            @Option(
+                            names = "--allow-replaced-keys",
+                            description =
+                                    "Admits keys that the network has replaced, for a host in the state keys_lost.")
+                    boolean allowsReplacedKeys,
             @Mixin ReportOptions report)
             throws IOException {
         List<Admission> admissions = new ArrayList<>();
         for (Path file : requestFiles) {
             admissions.add(Admission.load(file));
         }
-        Directory changed = operator.appendCommands((directory, key) -> Commands.admit(directory, key, admissions));
-        String admitted =
-                admissions.size() == 1 ? Asn.format(admissions.get(0).asn()) : admissions.size() + " networks";
-        printChange(report, changed, "Admitted " + admitted + ".");
+        try (RemoteLogClient client = operator.connect()) {
+            Directory directory = client.sync().join();
+            if (!allowsReplacedKeys) {
+                checkKeys(client, directory, admissions, report);
+            }
+            client.appendAll(Commands.admit(directory, operator.loadKey(), admissions))
+                    .join();
+            String admitted =
+                    admissions.size() == 1 ? Asn.format(admissions.get(0).asn()) : admissions.size() + " networks";
+            printChange(report, client.sync(directory).join(), "Admitted " + admitted + ".");
+        }
+    }
+
+    /** Other keys than a revoked network's last delete its record, and every removed host has the replaced ones. */
+    private static void checkKeys(
+            RemoteLogClient client, Directory directory, List<Admission> admissions, ReportOptions report) {
+        Set<Integer> revokedAsns = admissions.stream()
+                .map(Admission::asn)
+                .filter(asn -> {
+                    int index = directory.findIndex(asn);
+                    return index >= 0 && !directory.isMember(index) && directory.getAdmissionRevision(index) > 0;
+                })
+                .collect(Collectors.toSet());
+        KeyHistory history = KeyHistory.readHistory(client, directory.getHeight(), revokedAsns);
+        for (Admission admission : admissions) {
+            if (history.isReplaced(admission)) {
+                throw new BadInputException("the request of " + Asn.format(admission.asn())
+                        + " has keys that the network has since replaced. Admitting them would delete its record, and"
+                        + " let a removed host take it; ask for the present admission.json of one of its hosts. If"
+                        + " that is this request, the later keys are lost: give --allow-replaced-keys");
+            }
+        }
+        admissions.stream()
+                .filter(history::hasOtherLastKeys)
+                .forEach(admission -> report.printProgress("warning: " + Asn.format(admission.asn())
+                        + " gets new keys, so the log deletes the record of its earlier ones"));
     }
 
     @Command(name = "revoke", description = "Removes a member's keys, host and commitment. Its ASN stays listed.")

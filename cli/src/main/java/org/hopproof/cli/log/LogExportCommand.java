@@ -61,7 +61,7 @@ final class LogExportCommand implements Callable<Integer> {
         NodeConfig config = NodeConfig.load(credentials.nodeConfigFile);
         return RemoteLogClient.createForBoundHost(
                 Federation.load(config.resolvePath(config.federationFile)),
-                config.resolveFiles().loadIdentity(),
+                config.resolveFiles().readIdentity(),
                 Environment.SYSTEM);
     }
 }

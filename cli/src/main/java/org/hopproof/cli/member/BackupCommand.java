@@ -3,12 +3,14 @@ package org.hopproof.cli.member;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
+import org.hopproof.cli.DaemonUser;
 import org.hopproof.core.BadInputException;
 import org.hopproof.core.path.Asn;
 import org.hopproof.prover.migration.NetworkImport;
@@ -61,8 +63,13 @@ public final class BackupCommand implements Callable<Integer> {
             throw new BadInputException(
                     "--output " + outputFile + " already exists; name another file or give --replace");
         }
-        Backup backup = readBackup(config.loadFilesForReading());
+        NodeFiles files = config.loadFilesForReading();
+        Backup backup = readBackup(files);
         boolean isNewPassphrase = passphrase.createDefaultIfMissing(config.getFile());
+        if (isNewPassphrase) {
+            DaemonUser.transferFile(
+                    passphrase.getFile(config.getFile()), files.getHostFiles().locateIdentityFile());
+        }
         backup.encode().save(outputFile, passphrase.readPassphrase(config.getFile()));
         Path passphraseFile = passphrase.getFile(config.getFile());
         int networkCount = backup.access().networks().size();
@@ -87,9 +94,10 @@ public final class BackupCommand implements Callable<Integer> {
     }
 
     private Backup readBackup(NodeFiles files) throws IOException {
-        List<NetworkOrigin> origins = files.selectNetworks(asnText);
+        List<NetworkOrigin> selected = files.selectNetworks(asnText);
         Map<Integer, byte[]> ciphertexts = StateCache.readCiphertexts(files.getDataDirectory());
-        Map<Integer, NetworkState> records = files.decryptRecords(files.loadIdentity(), origins, ciphertexts);
+        Map<Integer, NetworkState> records = files.decryptRecords(files.loadIdentity(), selected, ciphertexts);
+        List<NetworkOrigin> origins = omitUnimported(selected, records.keySet());
         AccessFile access = AccessFile.createForHost(origins.stream()
                 .map(origin -> createEntry(origin, records.containsKey(origin.asn())))
                 .toList());
@@ -110,12 +118,26 @@ public final class BackupCommand implements Callable<Integer> {
             }
         }
         return new Backup(
-                Files.readAllBytes(files.getHostFiles().getIdentityFile()),
+                Files.readAllBytes(files.getHostFiles().locateIdentityFile()),
                 access,
                 key,
                 contents,
                 ciphertexts,
                 files.config().budget);
+    }
+
+    /** A network that is revoked or waits for its import must not keep the host's others from being saved. */
+    private List<NetworkOrigin> omitUnimported(List<NetworkOrigin> origins, Set<Integer> cachedAsns) {
+        List<NetworkOrigin> saved = new ArrayList<>();
+        for (NetworkOrigin origin : origins) {
+            if (cachedAsns.isEmpty() || cachedAsns.contains(origin.asn()) || !(origin instanceof NetworkImport)) {
+                saved.add(origin);
+            } else {
+                report.printProgress("warning: " + Asn.format(origin.asn()) + " is left out, because this host has not"
+                        + " imported it; keep its backup of the earlier version");
+            }
+        }
+        return saved;
     }
 
     private static AccessFile.Network createEntry(NetworkOrigin origin, boolean hasRecord) {
@@ -170,6 +192,7 @@ public final class BackupCommand implements Callable<Integer> {
 
     /** The backup of one network has no host key, so it needs a recovery key. It never replaces the operator's. */
     private AccessFile createRecoveryKey(NodeFiles files, NetworkOrigin origin) throws IOException {
+        DaemonUser.checkCurrentUser(files.getHostFiles().locateIdentityFile());
         AccessFile key = AccessFile.generateKey(List.of(origin));
         Change check = Change.of((state, context) -> {
             if (state.getWritersList().stream().anyMatch(writer -> writer.getRole() == Writer.Role.RECOVERY)) {

@@ -17,7 +17,7 @@ final class ConfigOption {
     /** Loads the files for a command that may replace them. */
     NodeFiles loadFiles() throws IOException {
         NodeFiles files = loadFilesForReading();
-        DaemonUser.checkCurrentUser(files.getHostFiles().getIdentityFile());
+        DaemonUser.checkCurrentUser(files.getHostFiles().locateIdentityFile());
         return files;
     }
 

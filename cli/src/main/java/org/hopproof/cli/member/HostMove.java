@@ -72,6 +72,17 @@ record HostMove(NodeFiles files, List<RecoveryKey> recoveryKeys, ReportOptions r
         return origins.size() - remaining.size();
     }
 
+    /** Returns whether the host has one network, whose record does not list its key. */
+    boolean isKeyRemoved() throws IOException {
+        List<NetworkOrigin> origins = files.selectNetworks(null);
+        if (origins.size() > 1) {
+            return false;
+        }
+        try (RecordSession session = RecordSession.open(files, files.loadIdentity(), origins)) {
+            return session.isDenied(origins.get(0).asn());
+        }
+    }
+
     /** Writes the node's addresses and host key into its profiles. */
     void updateProfiles() throws IOException {
         for (Access access : Access.values()) {
@@ -114,7 +125,10 @@ record HostMove(NodeFiles files, List<RecoveryKey> recoveryKeys, ReportOptions r
                     .toList();
             if (!hosted.isEmpty()) {
                 Identity successor = target.prepareKey();
-                session.submitHandover(hosted, createChange(successor), successor);
+                // After a forced recovery, the dropped hosts may have the only record of the directory's commitment.
+                Change change = createChange(successor);
+                boolean isImport = hosted.stream().anyMatch(NetworkImport.class::isInstance);
+                session.submitHandover(hosted, isImport ? change.withTakeover() : change, successor);
             }
             hosted.forEach(origin -> remaining.remove(origin.asn()));
         }

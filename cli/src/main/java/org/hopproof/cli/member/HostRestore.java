@@ -67,6 +67,12 @@ final class HostRestore {
     private Identity hostKey;
     private boolean isKeySaved;
 
+    /** Whether no restored network can have removed the host key, because this command or another init has drawn it. */
+    private boolean isKeyNew;
+
+    /** The networks that have removed the backup's host key, which this host's other networks still use. */
+    private final Set<Integer> withheldAsns = new TreeSet<>();
+
     /** Checks the node's files. With {@code isReplacing} it sets aside those that are unreadable or in the way. */
     HostRestore(Path configFile, NodeFiles files, RestoreSource source, boolean isReplacing) throws IOException {
         this.configFile = configFile;
@@ -79,6 +85,7 @@ final class HostRestore {
                 || readIntact(earlierKeyFile, Identity::load) != null;
         hostKey =
                 isKeySaved ? files.loadIdentity() : Objects.requireNonNullElseGet(source.hostKey(), Identity::generate);
+        isKeyNew = !isKeySaved && source.hostKey() == null;
     }
 
     List<String> getWarnings() {
@@ -103,23 +110,33 @@ final class HostRestore {
         writeMissingFile(files.getFederationFile(), source.files().get("federation"));
         Map<Integer, StateStatus> denials = readRecords(isMove);
         Set<Integer> unlisted = new TreeSet<>(denials.keySet());
-        for (RecoveryKey key : recoveryKeys) {
-            for (NetworkState state :
-                    key.submitChanges(files, unlisted, found -> prepareListing(found, isShared, isMove))) {
-                unlisted.remove(state.getAsn());
-                records.put(state.getAsn(), state);
+        if (hasSavedHostKey() && (isShared || !records.isEmpty())) {
+            denials.forEach((asn, status) -> {
+                if (status != StateStatus.NOT_ADMITTED) {
+                    withheldAsns.add(asn);
+                }
+            });
+            unlisted.removeAll(withheldAsns);
+            if (!isMove) {
+                withheldAsns.forEach(asn -> warnings.add(Asn.format(asn) + " has removed this host's key. To run it"
+                        + " here, replace the key with 'hopproof move', and repeat this command."));
             }
         }
+        listHost(recoveryKeys, unlisted, isShared, isMove);
         for (int asn : unlisted) {
             // A network that is not admitted, or revoked, needs its files to be admitted.
             boolean mayBeAdmitted = denials.get(asn) != StateStatus.REMOVED && (hasSavedHostKey() || hasFirstRecord());
             if (unlisted.size() == asns.size() && !mayBeAdmitted) {
                 throw new IOException(HostMove.describeRefusal(asn));
             }
-            warnings.add("This host cannot run " + Asn.format(asn) + " yet: " + HostMove.describeRefusal(asn) + ".");
+            warnings.add(describeUnlisted(asn));
         }
         if (!isShared || source.oldBackup() != null) {
             tightenLimits(records.values());
+        }
+        if (asns.stream().anyMatch(asn -> !records.containsKey(asn) && denials.get(asn) != StateStatus.REMOVED)) {
+            DurableFiles.createSecretDirectory(hostFiles.keyDirectory());
+            DurableFiles.writeSecret(hostFiles.getRestoredLimitsFile(), new byte[0]);
         }
         saveHostKey();
         restoreState();
@@ -128,6 +145,29 @@ final class HostRestore {
                         .toList())
                 .withoutFirstRecords(records::containsKey)
                 .save(hostFiles.getAccessFile());
+    }
+
+    /** Takes over the networks that had removed the backup's host key. Call it once a move has replaced that key. */
+    void restoreWithheldNetworks(List<RecoveryKey> recoveryKeys) throws IOException {
+        hostKey = files.loadIdentity();
+        listHost(recoveryKeys, withheldAsns, true, true);
+        withheldAsns.forEach(asn -> warnings.add(describeUnlisted(asn)));
+    }
+
+    /** Removes from {@code unlisted} the networks that a recovery key opens. */
+    private void listHost(List<RecoveryKey> recoveryKeys, Set<Integer> unlisted, boolean isShared, boolean isMove)
+            throws IOException {
+        for (RecoveryKey key : recoveryKeys) {
+            for (NetworkState state :
+                    key.submitChanges(files, unlisted, found -> prepareListing(found, isShared, isMove))) {
+                unlisted.remove(state.getAsn());
+                records.put(state.getAsn(), state);
+            }
+        }
+    }
+
+    private static String describeUnlisted(int asn) {
+        return "This host cannot run " + Asn.format(asn) + " yet: " + HostMove.describeRefusal(asn) + ".";
     }
 
     private boolean hasFirstRecord() {
@@ -184,6 +224,7 @@ final class HostRestore {
             } else if (!Arrays.equals(replacement.presharedKey(), entry.presharedKey())) {
                 checkReplacing(hostFiles.getAccessFile() + " already holds AS" + entry.asn() + ", with other keys");
                 copyToArchive(hostFiles.getAccessFile());
+                isKeyNew |= entry.firstRecord() != null && !hasSavedHostKey();
                 Admission admission = readIntact(hostFiles.getAdmissionFile(), Admission::load);
                 if (admission != null && Asn.toLong(admission.asn()) == entry.asn()) {
                     archiveFile(hostFiles.getAdmissionFile());
@@ -237,29 +278,52 @@ final class HostRestore {
             if (needsLog || !hasSavedHostKey()) {
                 throw e;
             }
-            warnings.add("The log is unavailable, so it is unknown whether the networks still list this host.");
+            warnings.add("The log is unavailable, so it is unknown whether the networks still list this host. If"
+                    + " their limits are stricter than [budget], the node keeps them as an override.");
         }
         return denials;
     }
 
     private Change prepareListing(List<NetworkState> found, boolean isShared, boolean isMove) throws IOException {
-        if (!isKeySaved && hasSavedHostKey() && records.isEmpty()) {
-            // The operator has removed that key, perhaps because it was stolen.
-            hostKey = Identity.generate();
+        if (!isMove && found.stream().anyMatch(state -> States.listHosts(state).size() == Directory.SLOT_COUNT)) {
+            throw new BadInputException("the network has the limit of " + Directory.SLOT_COUNT
+                    + " hosts; give --move to drop them, or run 'hopproof standby remove' on one that stays");
+        }
+        boolean isKeyInUse = !records.isEmpty() || (isShared && isKeySaved);
+        if (!isKeyNew && !isKeyInUse && !hasLaterRecord(found)) {
+            // The operator may have removed that key because it was stolen, also if an earlier restore has saved it.
+            replaceHostKey();
         }
         saveHostKey();
         if (!isShared) {
             tightenLimits(found);
         }
         Change listing = isMove ? HostMove.createChange(hostKey) : HostChanges.addHost(new WriterKey(hostKey));
-        if (!isMove && found.stream().anyMatch(state -> States.listHosts(state).size() == Directory.SLOT_COUNT)) {
-            throw new BadInputException("the network has the limit of " + Directory.SLOT_COUNT
-                    + " hosts; give --move to drop them, or run 'hopproof standby remove' on one that stays");
-        }
         if (!isMove) {
             warnings.add("The earlier hosts are still listed. If they are lost, run 'hopproof move'.");
         }
         return isShared ? keepLimits(found).andThen(listing).withForce() : listing;
+    }
+
+    /** Returns whether this disk caches a write that {@code logged} lack. Then the log has lost the host's addition. */
+    private boolean hasLaterRecord(List<NetworkState> logged) throws IOException {
+        Map<Integer, NetworkState> cached =
+                files.decryptRecords(hostKey, source.origins(), StateCache.readCiphertexts(files.getDataDirectory()));
+        return logged.stream()
+                .anyMatch(state -> cached.containsKey(state.getAsn())
+                        && !States.includesWrites(state, cached.get(state.getAsn())));
+    }
+
+    private void replaceHostKey() throws IOException {
+        Path earlierKeyFile = files.getDataDirectory().resolve(HostFiles.IDENTITY_FILE_NAME);
+        for (Path file : List.of(earlierKeyFile, hostFiles.getIdentityFile())) {
+            if (Files.exists(file)) {
+                archiveFile(file);
+            }
+        }
+        hostKey = Identity.generate();
+        isKeySaved = false;
+        isKeyNew = true;
     }
 
     /** A network that joins a host with other networks takes its own limits along, as an override. */

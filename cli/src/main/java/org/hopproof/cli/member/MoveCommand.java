@@ -1,9 +1,11 @@
 package org.hopproof.cli.member;
 
 import java.io.IOException;
+import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.stream.Stream;
 import org.hopproof.net.Fingerprint;
+import org.hopproof.prover.state.NetworkOrigin;
 import org.hopproof.prover.store.DataDirectoryLock;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -23,7 +25,10 @@ public final class MoveCommand implements Callable<Integer> {
     @Mixin
     private ConfigOption config;
 
-    @Option(names = "--as", paramLabel = "ASN", description = "Takes over only this network, and keeps the host key.")
+    @Option(
+            names = "--as",
+            paramLabel = "ASN",
+            description = "Takes over only this network, and keeps a host key that is in use.")
     private @Nullable String asnText;
 
     @Mixin
@@ -43,10 +48,12 @@ public final class MoveCommand implements Callable<Integer> {
                 report);
         try (DataDirectoryLock ignored = files.lockStoppedNode()) {
             int networkCount = 1;
-            if (asnText == null) {
+            // Another machine may have a removed key.
+            List<NetworkOrigin> selected = asnText == null ? List.of() : files.selectNetworks(asnText);
+            if (asnText == null || move.isKeyRemoved()) {
                 networkCount = move.replaceHostKey();
             } else {
-                move.moveNetworks(files.selectNetworks(asnText));
+                move.moveNetworks(selected);
             }
             move.updateProfiles();
             Fingerprint fingerprint = files.loadIdentity().getFingerprint();

@@ -103,7 +103,7 @@ record NodeFiles(NodeConfig config) {
     }
 
     Identity loadIdentity() throws IOException {
-        return getHostFiles().loadIdentity();
+        return getHostFiles().readIdentity();
     }
 
     /** Raises {@link BadInputException} while the node runs. */
@@ -145,7 +145,7 @@ record NodeFiles(NodeConfig config) {
         List<WriterKey> keys = List.of(new WriterKey(host));
         Map<Integer, NetworkState> records = new ConcurrentHashMap<>();
         origins.parallelStream()
-                .filter(origin -> ciphertexts.containsKey(origin.asn()))
+                .filter(origin -> ciphertexts.containsKey(origin.asn()) && !origin.supersedesCache())
                 .forEach(origin -> {
                     try {
                         records.put(

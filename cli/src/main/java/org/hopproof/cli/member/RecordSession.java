@@ -97,7 +97,8 @@ final class RecordSession implements Closeable {
                             isHost ? files.config().budget : null,
                             new TreeScheme(),
                             Clock.SYSTEM,
-                            new SecureRandom()),
+                            new SecureRandom(),
+                            isHost && files.getHostFiles().hasRestoredLimits()),
                     isHost
                             ? origins
                             : origins.stream().map(RecordSession::omitImport).toList(),

@@ -44,7 +44,8 @@ record RecoveryKey(Identity identity, List<NetworkOrigin> origins) {
                     .toList();
             if (!records.isEmpty()) {
                 session.submitChanges(
-                        records.stream().map(NetworkState::getAsn).toList(), preparation.prepareChange(records));
+                        records.stream().map(NetworkState::getAsn).toList(),
+                        preparation.prepareChange(records).withTakeover());
             }
             return records;
         }

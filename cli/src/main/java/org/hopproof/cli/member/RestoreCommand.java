@@ -9,6 +9,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.hopproof.cli.DaemonUser;
 import org.hopproof.core.BadInputException;
 import org.hopproof.daemon.NodeConfig;
 import org.hopproof.prover.store.DataDirectoryLock;
@@ -65,6 +66,7 @@ public final class RestoreCommand implements Callable<Integer> {
             restore.restoreNetworks(keys, isMove);
             if (isMove) {
                 moveNetworks(new HostMove(files, keys, report), source, restore.hasSavedHostKey());
+                restore.restoreWithheldNetworks(keys);
             }
             String opening = usedPassphrase.get();
             if (opening != null) {
@@ -77,6 +79,9 @@ public final class RestoreCommand implements Callable<Integer> {
 
     private NodeFiles prepareConfig(RestoreSource source) throws IOException {
         Path configFile = config.getFile();
+        if (!Files.exists(configFile)) {
+            DaemonUser.checkCurrentUser(configFile);
+        }
         HostRestore.writeMissingFile(configFile, source.files().get(Backup.CONFIG_ROLE));
         if (!Files.exists(configFile)) {
             NodeConfig defaults = new NodeConfig();

@@ -213,7 +213,7 @@ public final class RotateCommand {
                     files,
                     session,
                     asn,
-                    change,
+                    origin instanceof NetworkImport ? change.withTakeover() : change,
                     Map.of(
                             selectOutputFile(files.getProfileFile(Access.ROUTER), outputDirectory), routerCredential,
                             selectOutputFile(files.getProfileFile(Access.OPERATOR), outputDirectory),

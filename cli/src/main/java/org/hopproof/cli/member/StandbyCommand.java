@@ -6,11 +6,13 @@ import static java.util.Objects.requireNonNull;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.stream.Collectors;
 import org.hopproof.core.BadInputException;
 import org.hopproof.core.path.Asn;
 import org.hopproof.daemon.NodeConfig;
@@ -25,6 +27,7 @@ import org.hopproof.prover.state.AccessFile;
 import org.hopproof.prover.state.Change;
 import org.hopproof.prover.state.HostChanges;
 import org.hopproof.prover.state.NetworkOrigin;
+import org.hopproof.prover.state.StateStatus;
 import org.hopproof.prover.state.States;
 import org.hopproof.prover.state.WriterKey;
 import org.hopproof.prover.state.proto.NetworkState;
@@ -282,29 +285,40 @@ public final class StandbyCommand {
 
     @Command(
             name = "import",
-            description = "On a stopped standby of 0.4.0 or earlier whose committer is lost: imports this host's data.")
+            description =
+                    "On a stopped host of 0.4.0 or earlier whose import waits for the committer: imports this host's data.")
     void importData(@Mixin ConfigOption config, @Mixin NetworkOption network, @Mixin ReportOptions report)
             throws IOException {
         NodeFiles files = config.loadFiles();
         try (DataDirectoryLock ignored = files.lockStoppedNode()) {
             List<NetworkOrigin> imports = files.selectNetworks(network.asnText).stream()
                     .filter(NetworkImport.class::isInstance)
-                    .<NetworkOrigin>map(origin -> ((NetworkImport) origin).withTakeover())
+                    .<NetworkOrigin>map(
+                            origin -> ((NetworkImport) origin).withTakeover().withoutCache())
                     .toList();
             if (imports.isEmpty()) {
                 throw new BadInputException(
                         files.getDataDirectory() + " holds no data of an earlier version to import");
             }
+            List<String> warnings = new ArrayList<>();
             try (RecordSession session = RecordSession.openAsHost(files, files.loadIdentity(), imports)) {
-                session.submitChanges(imports.stream().map(NetworkOrigin::asn).toList(), RecordSession.NO_CHANGE);
+                session.submitChanges(
+                        imports.stream().map(NetworkOrigin::asn).toList(), RecordSession.NO_CHANGE.withTakeover());
+                for (NetworkOrigin origin : imports) {
+                    warnings.addAll(origin.listWarnings());
+                    if (session.getView(origin.asn()).status() == StateStatus.COMMITMENT_LOST) {
+                        warnings.add("this host lacks the last policy of " + Asn.format(origin.asn())
+                                + "; start the node, and run 'hopproof policy set' with all three lists");
+                    }
+                }
             }
-            List<String> warnings = imports.stream()
-                    .flatMap(origin -> origin.listWarnings().stream())
-                    .toList();
             report.printReport(
                     new ImportReport(imports.size(), warnings),
                     "Imported " + imports.size() + " network(s). Start the node, check the customers with"
-                            + " 'hopproof policy show', and remove the lost host with 'hopproof standby remove'.");
+                            + " 'hopproof policy show', and remove the lost host with 'hopproof standby remove'."
+                            + warnings.stream()
+                                    .map(warning -> "\nwarning: " + warning)
+                                    .collect(Collectors.joining()));
         }
     }
 }

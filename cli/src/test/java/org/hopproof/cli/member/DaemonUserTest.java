@@ -25,6 +25,33 @@ class DaemonUserTest extends MemberTestBase {
     }
 
     @Test
+    void rootRestoresNoHostKeyIntoAnotherUsersDirectory() throws IOException {
+        saveBackup("");
+        Files.delete(getPath("first/host.pem"));
+        changeOwner("first");
+        Files.createDirectory(getPath("empty"));
+        changeOwner("empty");
+
+        assertThat(runWithStatus(2, formatRestore("first"))).contains("runuser -u nobody");
+        assertThat(runWithStatus(2, formatRestore("empty"))).contains("runuser -u nobody");
+
+        assertThat(getPath("first/host.pem")).doesNotExist();
+        assertThat(getPath("empty")).isEmptyDirectory();
+    }
+
+    @Test
+    void readingCommandsLeaveNoFileOfRoot() throws IOException {
+        Files.move(getPath("first/host.pem"), getPath("first/data/host.pem"));
+        changeOwner("first/data/host.pem");
+
+        run("policy show-stored --config @first/node.toml");
+        saveBackup("");
+
+        assertThat(getPath("first/host.pem")).doesNotExist();
+        assertThat(Files.getOwner(getPath("first/backup.passphrase")).getName()).isEqualTo("nobody");
+    }
+
+    @Test
     void rootMayBackUpAnotherUsersNode() throws IOException {
         changeOwner("first/host.pem");
 

@@ -16,7 +16,7 @@ import org.hopproof.net.Binary;
 public record Block(ChainHead head, byte[] operations, byte[] signatures) {
     /** What a mirror needs of a block: it can extend the chain without receiving the signatures. */
     public record Delta(byte[] operations, byte[] signatureHash) {
-        List<Operation> decodeOperations() {
+        public List<Operation> decodeOperations() {
             return Binary.decode(operations, input -> Binary.readList(input, Operation::readFrom));
         }
 

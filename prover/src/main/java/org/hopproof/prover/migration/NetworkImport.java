@@ -48,6 +48,12 @@ import org.slf4j.LoggerFactory;
 public final class NetworkImport implements NetworkOrigin {
     private static final Logger LOGGER = LoggerFactory.getLogger(NetworkImport.class);
 
+    private static final String INVITATION_WARNING =
+            "an invitation that no host has used ends with the upgrade; run 'hopproof standby add' again";
+
+    /** The time of the request of {@link #withRevocation}, which follows all queued ones. */
+    private static final long REVOCATION_MILLIS = Long.MAX_VALUE;
+
     /** When the local host may create the record. */
     enum Authority {
         /** Only if no other host is the committer, which is the one that has every change of customers. */
@@ -64,6 +70,7 @@ public final class NetworkImport implements NetworkOrigin {
     private final Fingerprint localHost;
     private final BudgetSettings configuredLimits;
     private final Authority authority;
+    private final boolean supersedesCache;
     private final byte[] presharedKey;
     private final AtomicReference<@Nullable NetworkState> initialRecord = new AtomicReference<>();
     private final Set<String> warnings = new CopyOnWriteArraySet<>();
@@ -74,19 +81,36 @@ public final class NetworkImport implements NetworkOrigin {
             List<OldRequest> queue,
             Fingerprint localHost,
             BudgetSettings configuredLimits,
-            Authority authority) {
+            Authority authority,
+            boolean supersedesCache) {
         this.source = source;
         this.network = network;
         this.queue = queue;
         this.localHost = localHost;
         this.configuredLimits = configuredLimits;
         this.authority = authority;
+        this.supersedesCache = supersedesCache;
         presharedKey = StateCipher.derivePresharedKey(convertSecrets(network.secrets()));
     }
 
     /** Returns the import for a standby whose committer is gone. */
     public NetworkImport withTakeover() {
-        return new NetworkImport(source, network, queue, localHost, configuredLimits, Authority.TAKEOVER);
+        return new NetworkImport(
+                source, network, queue, localHost, configuredLimits, Authority.TAKEOVER, supersedesCache);
+    }
+
+    /** Returns the import of data that is later than the host's cached record, as after a downgrade. */
+    public NetworkImport withoutCache() {
+        return new NetworkImport(source, network, queue, localHost, configuredLimits, authority, true);
+    }
+
+    @Override
+    public boolean supersedesCache() {
+        return supersedesCache;
+    }
+
+    public boolean isBackup() {
+        return source.isBackup();
     }
 
     /**
@@ -100,10 +124,11 @@ public final class NetworkImport implements NetworkOrigin {
                 .put(Credentials.hash(operatorCredential))
                 .putLong(loggedSequence)
                 .array();
-        OldRequest revocation = new OldRequest(asn(), Long.MAX_VALUE, OldRequest.Kind.REVOKE_ALL, value);
+        OldRequest revocation = new OldRequest(asn(), REVOCATION_MILLIS, OldRequest.Kind.REVOKE_ALL, value);
         List<OldRequest> extended =
                 Stream.concat(queue.stream(), Stream.of(revocation)).toList();
-        return new NetworkImport(source, network, extended, localHost, configuredLimits, Authority.MOVE);
+        return new NetworkImport(
+                source, network, extended, localHost, configuredLimits, Authority.MOVE, supersedesCache);
     }
 
     @Override
@@ -162,15 +187,28 @@ public final class NetworkImport implements NetworkOrigin {
                     "host " + directory.getHostFingerprint(committerIndex)
                             + " has made the last change and must be upgraded first; if it is gone, stop this node and run 'hopproof standby import'");
         }
+        // A revocation clears the committer and the security sequence number, and keeps the count of bindings.
+        boolean isReadmitted = committerIndex < 0 && directory.getBindingCount(index) > 0;
+        if (authority == Authority.COMMITTER && isReadmitted && !wasOnlyHost(directory, index)) {
+            throw new BadInputException(
+                    "the network was revoked, so the log does not show which of its hosts has made the last change; stop"
+                            + " the node of that host, and run 'hopproof standby import' there");
+        }
         long sequence = directory.getSecuritySequence(index);
-        OldSecrets pending = network.pendingSecrets();
-        OldSecrets secrets = pending != null && pending.sequence() == sequence ? pending : network.secrets();
+        OldSecrets secrets = selectSecrets(sequence);
         List<OldRequest> requests = OldRequest.listUnapplied(queue, secrets);
-        if ((secrets.lacksChange(sequence) || secrets.lacksChange(network.missedSequence()))
+        // A root with a shape follows an import, and the changes of a record leave no trace in the directory.
+        if ((secrets.lacksChange(sequence)
+                        || secrets.lacksChange(network.missedSequence())
+                        || directory.findRootShape(index) != null)
                 && requests.stream().noneMatch(request -> request.citesSequence(sequence))) {
             throw new BadInputException(
                     "the log records a change of credentials, tokens, blocks or limits that this host's"
                             + " data lacks; import a standby's data or a newer backup, or stop this node and run 'hopproof rotate all'");
+        }
+        if (isReadmitted && authority != Authority.COMMITTER) {
+            addWarning("the network was revoked, so the log does not show whether this data lacks a change of"
+                    + " credentials, tokens, blocks or limits; unless it is the latest, run 'hopproof rotate all'");
         }
         List<Fingerprint> bound = States.listBoundHosts(directory, asn());
         List<Fingerprint> hosts = selectHosts(bound, secrets, requests);
@@ -190,7 +228,12 @@ public final class NetworkImport implements NetworkOrigin {
         List<Fingerprint> awaitedHosts =
                 hosts.stream().filter(host -> !host.equals(localHost)).toList();
         state = SettingsImport.importSettings(
-                state, source.getSettings(), bound, awaitedHosts, directory, this::addWarning);
+                state,
+                source.getSettings(),
+                isReadmitted ? secrets.listHosts() : bound,
+                awaitedHosts,
+                directory,
+                this::addWarning);
         for (Fingerprint host : awaitedHosts) {
             state = HostChanges.putWriter(state, createEnrollmentEntry(host));
         }
@@ -212,20 +255,32 @@ public final class NetworkImport implements NetworkOrigin {
         for (OldRequest request : requests) {
             state = convertRequest(request).update().apply(state, new Change.Context(directory, 0, new SecureRandom()));
         }
-        return state;
+        return RecordSizeLimit.fitRecord(state, this::addWarning);
+    }
+
+    private boolean wasOnlyHost(Directory directory, int index) {
+        return directory.getBindingCount(index) == 1
+                && network.secrets().listHosts().size() <= 1;
+    }
+
+    /** Returns the pending secrets if the log has accepted their {@code loggedSequence}. */
+    private OldSecrets selectSecrets(long loggedSequence) {
+        OldSecrets pending = network.pendingSecrets();
+        return pending != null && pending.sequence() == loggedSequence ? pending : network.secrets();
     }
 
     private List<Fingerprint> selectHosts(List<Fingerprint> bound, OldSecrets secrets, List<OldRequest> requests) {
         List<Fingerprint> hosts = new ArrayList<>(secrets.listHosts());
         hosts.retainAll(authority != Authority.MOVE && bound.contains(localHost) ? bound : List.of());
         for (OldRequest request : requests) {
-            hosts.removeIf(host -> request.kind() == OldRequest.Kind.REVOKE_ALL
-                    || (request.kind() == OldRequest.Kind.REMOVE_HOST
-                            && host.equals(Fingerprint.fromBytes(request.value()))));
+            hosts.removeIf(request::removesHost);
         }
-        if (!bound.containsAll(secrets.listHosts())
+        if (bound.isEmpty() && secrets.listHosts().size() > 1) {
+            addWarning(
+                    "the directory binds none of the other hosts, so they are dropped; run 'hopproof standby add' again");
+        } else if (!bound.containsAll(secrets.listHosts())
                 || requests.stream().anyMatch(request -> request.kind() == OldRequest.Kind.ADD_HOSTS)) {
-            addWarning("an invitation that no host has used ends with the upgrade; run 'hopproof standby add' again");
+            addWarning(INVITATION_WARNING);
         }
         hosts.add(localHost);
         return hosts.stream().distinct().toList();
@@ -341,7 +396,7 @@ public final class NetworkImport implements NetworkOrigin {
     }
 
     @Override
-    public NetworkState enrollHost(NetworkState state) {
+    public NetworkState enrollHost(NetworkState state, Change.Context context) {
         if (!state.getWritersList().contains(createEnrollmentEntry(localHost))) {
             // This host has created the record.
             return state;
@@ -352,11 +407,33 @@ public final class NetworkImport implements NetworkOrigin {
             addWarning(
                     "this host had other customers than the network's record; check them with 'hopproof policy show'");
         }
-        if (!OldRequest.listUnapplied(queue, network.secrets()).isEmpty()) {
-            addWarning(
-                    "a change of credentials, keys or hosts was queued at this host and is dropped; run the command again");
-        }
-        return SettingsImport.enrollSettings(
+        NetworkState enrolled = SettingsImport.enrollSettings(
                 LedgerSum.addFreeSubjects(state, source), source.getSettings(), localHost, this::addWarning);
+        // A queued revocation overrides the limits in effect, which must include those of this host.
+        enrolled = HostChanges.putWriter(
+                enrolled,
+                createEnrollmentEntry(localHost).toBuilder()
+                        .setConfiguredLimits(States.toLimits(configuredLimits))
+                        .build());
+        for (OldRequest request : OldRequest.listUnapplied(queue, selectSecrets(state.getSecuritySequence()))) {
+            if (request.timeMillis() != REVOCATION_MILLIS) {
+                enrolled = applyStandbyRequest(enrolled, request, context);
+            }
+        }
+        return RecordSizeLimit.fitRecord(enrolled, this::addWarning);
+    }
+
+    /** Applies a request that was queued at this host to the record of another. */
+    private NetworkState applyStandbyRequest(NetworkState state, OldRequest request, Change.Context context) {
+        if (request.kind() == OldRequest.Kind.ADD_HOSTS) {
+            addWarning(INVITATION_WARNING);
+        }
+        NetworkState updated = convertRequest(request).update().apply(state, context);
+        for (Fingerprint host : States.listHosts(state)) {
+            if (!host.equals(localHost) && request.removesHost(host)) {
+                updated = HostChanges.removeHost(host).update().apply(updated, context);
+            }
+        }
+        return updated;
     }
 }

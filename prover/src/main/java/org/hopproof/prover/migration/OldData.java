@@ -22,7 +22,18 @@ public final class OldData {
 
     private static final String ARCHIVE_PREFIX = "imported-";
 
+    /** An empty file. It exists while the access file lists a network of the old files, until those are archived. */
+    private static final String PARTLY_IMPORTED_NAME = "partly-imported";
+
     private OldData() {}
+
+    public static boolean isPartlyImported(Path dataDirectory) {
+        return Files.exists(dataDirectory.resolve(PARTLY_IMPORTED_NAME));
+    }
+
+    public static void markPartlyImported(Path dataDirectory) throws IOException {
+        DurableFiles.writeSecret(dataDirectory.resolve(PARTLY_IMPORTED_NAME), new byte[0]);
+    }
 
     public static boolean exists(Path dataDirectory) {
         return Files.exists(dataDirectory.resolve(OldHost.STORE_NAME))
@@ -75,9 +86,16 @@ public final class OldData {
         DurableFiles.syncPath(dataDirectory);
     }
 
-    /** Moves the files to a new subdirectory. */
-    public static void moveAside(Path dataDirectory) throws IOException {
-        moveTo(dataDirectory, Files.createTempDirectory(dataDirectory, ARCHIVE_PREFIX));
+    /** Moves the files to a new subdirectory, with the old host key if {@code identityFile} is a separate copy of it. */
+    public static void moveAside(Path dataDirectory, Path identityFile) throws IOException {
+        Path archive = Files.createTempDirectory(dataDirectory, ARCHIVE_PREFIX);
+        moveTo(dataDirectory, archive);
+        Path earlierKeyFile = dataDirectory.resolve(identityFile.getFileName());
+        if (Files.exists(earlierKeyFile)
+                && Files.exists(identityFile)
+                && !Files.isSameFile(earlierKeyFile, identityFile)) {
+            Files.move(earlierKeyFile, archive.resolve(identityFile.getFileName()), StandardCopyOption.ATOMIC_MOVE);
+        }
     }
 
     /** The store goes first, so that it is never read without its ledger. */
@@ -88,7 +106,8 @@ public final class OldData {
                 BACKUP_DIRECTORY,
                 OldHost.LEDGER_DIRECTORY,
                 OldSettings.FILE_NAME,
-                OldHost.UNFINISHED_RESTORE_NAME)) {
+                OldHost.UNFINISHED_RESTORE_NAME,
+                PARTLY_IMPORTED_NAME)) {
             if (Files.exists(dataDirectory.resolve(name))) {
                 Files.move(dataDirectory.resolve(name), archive.resolve(name), StandardCopyOption.ATOMIC_MOVE);
                 DurableFiles.syncPath(archive);

@@ -206,8 +206,13 @@ public final class OldHost {
                         configuredLimits,
                         store.movingAsns.contains(network.asn())
                                 ? NetworkImport.Authority.MOVE
-                                : isBackup ? NetworkImport.Authority.TAKEOVER : NetworkImport.Authority.COMMITTER))
+                                : isBackup ? NetworkImport.Authority.TAKEOVER : NetworkImport.Authority.COMMITTER,
+                        false))
                 .toList();
+    }
+
+    boolean isBackup() {
+        return isBackup;
     }
 
     OldSettings getSettings() {

@@ -5,6 +5,7 @@ import java.nio.ByteBuffer;
 import java.util.List;
 import org.hopproof.core.crypto.Sha256;
 import org.hopproof.net.Binary;
+import org.hopproof.net.Fingerprint;
 
 /** A change of secrets that a command has queued in an old store, for a node that has not run since. */
 record OldRequest(int asn, long timeMillis, Kind kind, byte[] value) {
@@ -36,6 +37,10 @@ record OldRequest(int asn, long timeMillis, Kind kind, byte[] value) {
                     output.writeBytes(value);
                 })))
                 .getLong();
+    }
+
+    boolean removesHost(Fingerprint host) {
+        return kind == Kind.REVOKE_ALL || (kind == Kind.REMOVE_HOST && host.equals(Fingerprint.fromBytes(value)));
     }
 
     /** Returns the first or second credential hash of {@link #value}. */

@@ -10,6 +10,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiPredicate;
+import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import org.hopproof.core.BadInputException;
 import org.hopproof.core.Labels;
@@ -126,6 +127,39 @@ record OldSettings(
 
     private static long toGeneration(Entry entry) {
         return (entry.changedMillis - FIRST_GENERATION_MILLIS) / 1000;
+    }
+
+    /**
+     * Adds a network's later entries to {@code base}, which another host's entries have produced. The mode of all routers
+     * ends the earlier modes of single routers, whichever host has set either.
+     *
+     * @param getBaseMillis the time of the other host's entry for a key, or 0
+     */
+    EnforcementSettings mergeEntries(int asn, EnforcementSettings base, ToLongFunction<String> getBaseMillis) {
+        Map<String, Entry> entries = getEntries(asn);
+        long baseModeMillis = getBaseMillis.applyAsLong(MODE_KEY);
+        long modeMillis = entries.containsKey(MODE_KEY) ? entries.get(MODE_KEY).changedMillis : 0;
+        EnforcementSettings.Builder merged = applyEntries(asn, base, (key, entry) -> {
+                    long baseMillis = getBaseMillis.applyAsLong(key);
+                    if (!key.startsWith(ROUTER_MODE_PREFIX)) {
+                        return entry.changedMillis > baseMillis;
+                    }
+                    if (modeMillis > baseModeMillis) {
+                        return entry.changedMillis >= baseMillis;
+                    }
+                    // An entry without an order marker follows only a mode that this host has seen.
+                    long order = modeMillis == baseModeMillis ? getOrder(key, entry, entries) : entry.changedMillis;
+                    return entry.changedMillis > baseMillis && order >= baseModeMillis;
+                })
+                .toBuilder();
+        base.getRouterModesMap().forEach((router, mode) -> {
+            long baseMillis = getBaseMillis.applyAsLong(ROUTER_MODE_PREFIX + router);
+            Entry entry = entries.get(ROUTER_MODE_PREFIX + router);
+            if (baseMillis >= modeMillis && (entry == null || entry.changedMillis < baseMillis)) {
+                merged.putRouterModes(router, mode);
+            }
+        });
+        return merged.build();
     }
 
     /** Applies the selected entries of a network to {@code base}, in the order in which they were made. */

@@ -66,10 +66,8 @@ final class SettingsImport {
                     .putAllRouterModes(earlier.getWithheldModes().getRouterModesMap())
                     .build();
         }
-        EnforcementSettings merged = source.applyEntries(
-                state.getAsn(),
-                base,
-                (key, entry) -> entry.changedMillis() > earlier.getEntryMillisOrDefault(hashText(key), 0));
+        EnforcementSettings merged =
+                source.mergeEntries(state.getAsn(), base, key -> earlier.getEntryMillisOrDefault(hashText(key), 0));
         if (earlier.getHasLaterChange()) {
             if (!merged.equals(base)) {
                 warnings.accept(

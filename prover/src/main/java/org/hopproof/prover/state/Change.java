@@ -14,6 +14,8 @@ public record Change(Kind kind, Update update, boolean isForced) {
         ORDINARY,
         /** Gives all three lists, and so may replace a commitment that no record opens. */
         WHOLE_POLICY,
+        /** May be written beside a commitment that no record opens, and leaves that in place for a {@link #WHOLE_POLICY}. */
+        TAKEOVER,
         /** A charge or a disclosure. It has no timeout, and may use the space that other changes leave free. */
         CHARGE,
         /** Ends a conflict, starting from this host's record. */
@@ -50,6 +52,10 @@ public record Change(Kind kind, Update update, boolean isForced) {
 
     public Change withForce() {
         return new Change(kind, update, true);
+    }
+
+    public Change withTakeover() {
+        return new Change(Kind.TAKEOVER, update, isForced);
     }
 
     /** Returns one change that applies this one and then {@code next}, or neither. It has this one's kind. */

@@ -59,10 +59,16 @@ record CommandPlanner(EpochPlanner epochs, @Nullable Fingerprint localHost) {
     /**
      * Raises {@link BadInputException} if the directory would reject a command.
      *
+     * @param mayCommit false if the record's policy may be older than the directory's commitment
      * @param isEpochDue whether to commit an epoch even if the commitment is current
      * @param hasRotationPropagated whether every mirror has the keys that the directory holds
      */
-    Plan planCommands(CheckedRecord record, boolean isEpochDue, boolean hasRotationPropagated, Change.Context context) {
+    Plan planCommands(
+            CheckedRecord record,
+            boolean mayCommit,
+            boolean isEpochDue,
+            boolean hasRotationPropagated,
+            Change.Context context) {
         NetworkState state = record.state;
         int asn = state.getAsn();
         NetworkKeys keys = record.keys.get(0);
@@ -84,7 +90,7 @@ record CommandPlanner(EpochPlanner epochs, @Nullable Fingerprint localHost) {
         if (needsBinding(record, bound)) {
             batch.addCommand(Commands.addHost(batch.directory, asn, keys, Objects.requireNonNull(localHost), null));
         }
-        boolean isCommitting = state.hasPolicy() && (isEpochDue || needsEpoch(record, batch.directory));
+        boolean isCommitting = mayCommit && state.hasPolicy() && (isEpochDue || needsEpoch(record, batch.directory));
         NetworkState.Builder next = (isCommitting ? epochs.planEpoch(state, context) : state).toBuilder();
         if (isCommitting) {
             Commitment commitment = next.getCommitment();

@@ -12,6 +12,8 @@ import org.jspecify.annotations.Nullable;
  * @param hostLimits the limits in the host's configuration. Null for a command that runs with a recovery key or an
  *     invitation: it does not bind itself, and writes only the changes that it is given
  * @param random the source of seeds, keys and nonces, which must be secure and thread-safe outside a simulation
+ * @param hasRestoredLimits whether {@code hostLimits} come from a restore that could not read the records. If they would
+ *     loosen a record's limits, the stricter ones become an override
  */
 public record LocalWriter(
         Federation federation,
@@ -19,7 +21,18 @@ public record LocalWriter(
         @Nullable BudgetSettings hostLimits,
         CommitmentScheme scheme,
         Clock clock,
-        RandomGenerator random) {
+        RandomGenerator random,
+        boolean hasRestoredLimits) {
+    public LocalWriter(
+            Federation federation,
+            WriterKey key,
+            @Nullable BudgetSettings hostLimits,
+            CommitmentScheme scheme,
+            Clock clock,
+            RandomGenerator random) {
+        this(federation, key, hostLimits, scheme, clock, random, false);
+    }
+
     boolean isHost() {
         return hostLimits != null;
     }

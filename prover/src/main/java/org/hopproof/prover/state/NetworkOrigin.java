@@ -17,6 +17,11 @@ public interface NetworkOrigin {
         throw new BadInputException("start a host that has the record in its cache");
     }
 
+    /** Returns whether the host's cached record is from an upgrade that a downgrade has undone, and must be ignored. */
+    default boolean supersedesCache() {
+        return false;
+    }
+
     /** Returns the secrets and the policy that apply until the host has a record, without any check; null if unknown. */
     default @Nullable NetworkState findInitialRecord() {
         return null;
@@ -33,7 +38,7 @@ public interface NetworkOrigin {
     }
 
     /** Adds what only this host knows, in the write that replaces its enrollment key. */
-    default NetworkState enrollHost(NetworkState state) {
+    default NetworkState enrollHost(NetworkState state, Change.Context context) {
         return state;
     }
 

@@ -79,7 +79,7 @@ final class RecordTracker {
         this.cipher = cipher;
         this.epochs = epochs;
         logView = LogView.createUnsynced(Directory.createEmpty(writer.federation()));
-        if (entry == null) {
+        if (entry == null || origin.supersedesCache()) {
             return;
         }
         Register saved = decodeRegister(CiphertextHash.of(origin.asn(), entry.ciphertext()), entry.ciphertext());
@@ -181,6 +181,13 @@ final class RecordTracker {
             detail = register.detail;
             return register.failure;
         }
+        if (content != null && register.hash == null && isBeforeImport(content.state, directory, index)) {
+            detail =
+                    "the log is back before the network's upgrade from 0.4.0 or earlier. After a downgrade, upgrade the"
+                            + " host that has made the last change, or stop it and run 'hopproof standby import' there; after"
+                            + " a forced recovery, run 'hopproof conflict resolve --keep host'";
+            return StateStatus.NO_RECORD;
+        }
         if (content == null) {
             try {
                 NetworkState first = origin.createRecord(directory);
@@ -211,6 +218,12 @@ final class RecordTracker {
         return content.state.hasPolicy() ? StateStatus.READY : StateStatus.NO_POLICY;
     }
 
+    /** Returns whether version 0.4.0 or earlier has written the directory's row last, and may have changes that {@code own} lacks. */
+    private static boolean isBeforeImport(NetworkState own, Directory directory, int index) {
+        return (directory.getRoot(index).length > 0 && directory.findRootShape(index) == null)
+                || directory.getSecuritySequence(index) >>> Integer.SIZE > own.getSecuritySequence() >>> Integer.SIZE;
+    }
+
     /** Returns whether the directory shows an epoch that may hold a later policy than either record. */
     private boolean isCommitmentLost(CheckedRecord own, Directory directory, int index) {
         byte[] root = directory.getRoot(index);
@@ -219,7 +232,10 @@ final class RecordTracker {
         if (root.length > 0) {
             return !own.hasRoot(root) && !logged.hasRoot(root) && directory.getLastEpoch(index) >= ownEpoch;
         }
+        // An admission keeps the register of the same keys, so the epochs before a first record belong to other keys.
+        boolean isFirstRecord = cached == null && origin instanceof NetworkOrigin.Created;
         return own.state.hasPolicy()
+                && !isFirstRecord
                 && directory.getLastEpoch(index)
                         > Math.max(ownEpoch, logged.state.getCommitment().getEpoch());
     }

@@ -82,7 +82,7 @@ public final class StateCipher {
     }
 
     /** Returns the length that the ciphertext of {@code state} needs without padding. */
-    static int computeLength(NetworkState state) {
+    public static int computeLength(NetworkState state) {
         int size = state.getSerializedSize();
         return computeHeaderLength(state.getWritersCount())
                 + FRAME_HEADER_LENGTH

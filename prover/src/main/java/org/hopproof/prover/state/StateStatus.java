@@ -20,7 +20,7 @@ public enum StateStatus {
     COMMITMENT_LOST("the directory has a later epoch than any record that this host knows, as after a forced recovery;"
             + " start the network's other hosts, or run 'hopproof policy set' with the current policy"),
     KEYS_LOST("the directory holds other keys than the network's record; have the network revoked, and admitted with"
-            + " this host's keys");
+            + " this host's admission.json and --allow-replaced-keys");
 
     private final String description;
 

@@ -243,8 +243,10 @@ public final class StateSynchronizer {
         for (Request request : queue.listRequests()) {
             Change.Kind kind = request.change.kind();
             boolean isRemedy = (status == StateStatus.CONFLICT && request.change.isResolution())
-                    || (status == StateStatus.UNREADABLE && kind == Change.Kind.KEEP_CACHED)
-                    || (status == StateStatus.COMMITMENT_LOST && kind == Change.Kind.WHOLE_POLICY);
+                    || ((status == StateStatus.UNREADABLE || status == StateStatus.NO_RECORD)
+                            && kind == Change.Kind.KEEP_CACHED)
+                    || (status == StateStatus.COMMITMENT_LOST
+                            && (kind == Change.Kind.WHOLE_POLICY || kind == Change.Kind.TAKEOVER));
             if (isRemedy && tracker.getContent() != null) {
                 return List.of(request);
             }

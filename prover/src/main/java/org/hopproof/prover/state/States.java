@@ -161,7 +161,12 @@ public final class States {
         return hosts;
     }
 
-    static @Nullable Writer findWriter(NetworkState state, Fingerprint fingerprint) {
+    /** Returns whether {@code later} has every write of {@code earlier}. */
+    public static boolean includesWrites(NetworkState later, NetworkState earlier) {
+        return WriteIds.includes(later, earlier);
+    }
+
+    public static @Nullable Writer findWriter(NetworkState state, Fingerprint fingerprint) {
         ByteString bytes = ByteString.copyFrom(fingerprint.toBytes());
         return state.getWritersList().stream()
                 .filter(writer -> writer.getFingerprint().equals(bytes))

@@ -13,6 +13,7 @@ import org.hopproof.log.register.Transaction;
 import org.hopproof.log.register.Writers;
 import org.hopproof.log.wire.SessionGrant;
 import org.hopproof.net.Fingerprint;
+import org.hopproof.prover.budget.BudgetSettings;
 import org.hopproof.prover.state.ChangeQueue.Request;
 import org.hopproof.prover.state.proto.NetworkState;
 import org.hopproof.prover.state.proto.Writer;
@@ -24,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class WriteDraft {
     /** An operator's change may not grow a record past this length, so that charges and epochs find room. */
-    static final int MAX_OPERATOR_LENGTH = 768 << 10;
+    public static final int MAX_OPERATOR_LENGTH = 768 << 10;
 
     /** What a change may add to a larger record, so that keys and hosts can still be replaced. */
     private static final int SMALL_GROWTH_BYTES = 512;
@@ -103,7 +104,8 @@ public final class WriteDraft {
         Fingerprint fingerprint = writer.key().getFingerprint();
         Change.Context context =
                 new Change.Context(base.directory, writer.clock().getWallMillis(), writer.random());
-        NetworkState state = addOwnEntry(resolveConflict(Ledgers.advanceClock(base.content.state, base.elapsedMillis)));
+        NetworkState state =
+                addOwnEntry(resolveConflict(Ledgers.advanceClock(base.content.state, base.elapsedMillis)), context);
         Map<Request, Long> versions = new LinkedHashMap<>();
         for (Request request : requests) {
             try {
@@ -117,8 +119,10 @@ public final class WriteDraft {
             return null;
         }
         CheckedRecord record = new CheckedRecord(state, author.planner.epochs(), base.content);
-        CommandPlanner.Plan plan =
-                author.planner.planCommands(record, duties.isEpochDue, duties.hasRotationPropagated, context);
+        boolean mayCommit = base.status != StateStatus.COMMITMENT_LOST
+                || versions.keySet().stream().anyMatch(request -> request.change.kind() == Change.Kind.WHOLE_POLICY);
+        CommandPlanner.Plan plan = author.planner.planCommands(
+                record, mayCommit, duties.isEpochDue, duties.hasRotationPropagated, context);
         long writerName = WriteIds.selectWriterName(writer, state);
         NetworkState next = StateCipher.assignPaddedLength(
                 WriteIds.addWrite(
@@ -172,14 +176,19 @@ public final class WriteDraft {
                 : Conflicts.keepRecord(base.logged.state, cached);
     }
 
-    private NetworkState addOwnEntry(NetworkState state) {
+    private NetworkState addOwnEntry(NetworkState state, Change.Context context) {
         Writer ownEntry = author.ownEntry;
         if (ownEntry == null) {
             return state;
         }
         Writer listed = States.findWriter(state, author.writer.key().getFingerprint());
         boolean isEnrolling = listed != null && !listed.getEncryptionKey().equals(ownEntry.getEncryptionKey());
-        return HostChanges.putWriter(isEnrolling ? author.origin.enrollHost(state) : state, ownEntry);
+        NetworkState enrolled = isEnrolling ? author.origin.enrollHost(state, context) : state;
+        NetworkState updated = HostChanges.putWriter(enrolled, ownEntry);
+        BudgetSettings stricter = States.getLimits(updated).selectStricter(States.getLimits(enrolled));
+        return author.writer.hasRestoredLimits() && base.logged != null && !stricter.equals(States.getLimits(updated))
+                ? AccessChanges.setLimits(stricter).update().apply(updated, context)
+                : updated;
     }
 
     private static NetworkState applyChange(Request request, NetworkState state, Change.Context context) {

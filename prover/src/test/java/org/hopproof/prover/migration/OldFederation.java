@@ -6,11 +6,33 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import java.util.zip.CRC32C;
 import org.hopproof.log.audit.LogHistory;
+import org.hopproof.log.client.LogClient;
+import org.hopproof.log.client.RegisterClient;
+import org.hopproof.log.directory.Admission;
+import org.hopproof.log.directory.Block;
+import org.hopproof.log.directory.Command;
+import org.hopproof.log.directory.Commands;
 import org.hopproof.log.directory.Directory;
+import org.hopproof.log.directory.Federation;
+import org.hopproof.log.directory.Outcome;
+import org.hopproof.log.directory.SigningKey;
 import org.hopproof.log.register.LogState;
 import org.hopproof.log.register.RegisterLog;
+import org.hopproof.log.register.RegisterQuery;
+import org.hopproof.log.register.RegisterSync;
 import org.hopproof.log.register.RegisterTable;
+import org.hopproof.log.register.Transaction;
+import org.hopproof.log.register.TransactionOutcome;
+import org.hopproof.net.Binary;
+import org.hopproof.net.Database;
+import org.hopproof.net.Fingerprint;
 import org.hopproof.net.Identity;
 import org.hopproof.net.Json;
 import org.hopproof.prover.budget.BudgetSettings;
@@ -18,6 +40,7 @@ import org.hopproof.prover.state.NetworkOrigin;
 import org.hopproof.prover.state.SteppedWriter;
 import org.hopproof.prover.state.WriterKey;
 import org.hopproof.prover.store.BackupFile;
+import org.hopproof.prover.store.Credentials;
 
 /** The unpacked files of a federation that a release has run, with its directory in a log without registers. */
 final class OldFederation {
@@ -25,6 +48,7 @@ final class OldFederation {
 
     final Path directory;
     final RegisterLog log;
+    private long requestMillis = 1_900_000_000_000L;
 
     private OldFederation(Path archive, Path directory) throws IOException, InterruptedException {
         this.directory = directory;
@@ -93,5 +117,83 @@ final class OldFederation {
 
     JsonNode readJson(String fileName) throws IOException {
         return Json.MAPPER.readTree(directory.resolve(fileName).toFile());
+    }
+
+    private SigningKey loadFederationKey() throws IOException {
+        return SigningKey.load(directory.resolve("federation/federation.key"));
+    }
+
+    void revokeMember(int asn) throws IOException {
+        assertThat(log.append(List.of(Commands.revoke(getDirectory(), loadFederationKey(), asn))))
+                .allMatch(Outcome::isAccepted);
+    }
+
+    void admitMember(Admission admission) throws IOException {
+        assertThat(log.append(Commands.admit(getDirectory(), loadFederationKey(), List.of(admission))))
+                .allMatch(Outcome::isAccepted);
+    }
+
+    static byte[] hashAll(String... credentials) {
+        return Binary.encode(
+                output -> Stream.of(credentials).map(Credentials::hash).forEach(output::writeBytes));
+    }
+
+    /** Queues a request of AS64502 in the store of {@code host}, as a command of 0.4.0 does. */
+    void queueRequest(String host, OldRequest.Kind kind, byte[] value) throws IOException {
+        CRC32C checksum = new CRC32C();
+        checksum.update(value);
+        byte[] stored = Binary.encode(output -> output.writeBytes(value).writeInt((int) checksum.getValue()));
+        try (Database store = new Database(directory.resolve(host + "/data/node.db"))) {
+            store.executeStatement(
+                    "INSERT INTO secrets_requests (asn, time_millis, kind, value) VALUES (64502, %d, '%s', x'%s')"
+                            .formatted(++requestMillis, kind, HexFormat.of().formatHex(stored)));
+        }
+    }
+
+    /** Returns a client for a running host. While one runs, only such clients may use {@link #log}. */
+    LogClient createClient() {
+        return new LogClient() {
+            @Override
+            public Federation getFederation() {
+                return callLog(() -> getDirectory().getFederation()).join();
+            }
+
+            @Override
+            public CompletableFuture<List<Outcome>> append(List<Command> commands) {
+                return callLog(() -> log.append(commands));
+            }
+
+            @Override
+            public CompletableFuture<Directory> sync(Directory known) {
+                return callLog(OldFederation.this::getDirectory);
+            }
+
+            @Override
+            public CompletableFuture<List<Block>> readBlocks(long height) {
+                return CompletableFuture.failedFuture(new IOException("this log keeps no blocks"));
+            }
+
+            @Override
+            public RegisterClient getRegisterClient(Fingerprint key) {
+                return new RegisterClient() {
+                    @Override
+                    public CompletableFuture<TransactionOutcome> submit(Transaction transaction) {
+                        return callLog(() -> log.submit(key, transaction));
+                    }
+
+                    @Override
+                    public CompletableFuture<RegisterSync> sync(Directory known, List<RegisterQuery> queries) {
+                        return callLog(() -> log.sync(key, queries));
+                    }
+                };
+            }
+
+            @Override
+            public void close() {}
+        };
+    }
+
+    private synchronized <T> CompletableFuture<T> callLog(Supplier<T> call) {
+        return CompletableFuture.completedFuture(call.get());
     }
 }

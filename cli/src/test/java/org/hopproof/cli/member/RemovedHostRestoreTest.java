@@ -1,0 +1,118 @@
+package org.hopproof.cli.member;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.hopproof.net.Polling.waitUntil;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.util.stream.Stream;
+import org.hopproof.net.Fingerprint;
+import org.hopproof.prover.Prover;
+import org.hopproof.prover.ProverGroup;
+import org.hopproof.prover.ProverStatus.State;
+import org.hopproof.prover.budget.BudgetSettings;
+import org.hopproof.prover.state.States;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** No sequence of restores lists a removed host key again, or loosens the network's limits. */
+class RemovedHostRestoreTest extends MemberTestBase {
+    private static final int OTHER_ASN = 64505;
+
+    /** Why a first restore cannot see that the backup's key is removed. */
+    enum Obstacle {
+        ROTATED_KEYS,
+        LOG_OUTAGE
+    }
+
+    static Stream<Arguments> listSequences() {
+        return Stream.of(Obstacle.values())
+                .flatMap(obstacle -> Stream.of(
+                                formatRestore("new") + " --recovery-key @recovery.key",
+                                "restore --config @new/node.toml --input @recovery.key",
+                                "restore --config @new/node.toml --input @recovery.key --move",
+                                "move --config @new/node.toml --as 4200000000 --recovery-key @recovery.key")
+                        .map(command -> Arguments.of(obstacle, command)));
+    }
+
+    @ParameterizedTest
+    @MethodSource("listSequences")
+    void keyThatAnEarlierRestoreHasSavedStaysRemoved(Obstacle obstacle, String command) throws IOException {
+        startNode("first");
+        addStandby("second");
+        Files.move(getPath("first/recovery.key"), getPath("recovery.key"));
+        saveBackup("");
+        stopNodes();
+        Fingerprint removed = loadFingerprint("first");
+        run("standby remove --config @second/node.toml --fingerprint " + removed);
+        if (obstacle == Obstacle.ROTATED_KEYS) {
+            run("rotate keys --config @second/node.toml");
+            run(formatRestore("new"));
+        } else {
+            stopLog();
+            run(formatRestore("new"));
+            startLog();
+        }
+
+        run(command);
+        run(command);
+
+        Prover restored = startNode("new");
+        assertThat(listHosts(restored)).contains(loadFingerprint("new")).doesNotContain(removed);
+        assertProfilesWork("new", restored);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void keyThatOneOfTwoNetworksHasRemovedIsReplacedForBoth(boolean isOneCommand) throws IOException {
+        startNode("first");
+        addStandby("second");
+        runInit("other", Integer.toString(OTHER_ASN));
+        admitMember("other");
+        waitForState(launchNode("other").getProvers().findProver(OTHER_ASN), State.NO_POLICY);
+        stopNodes();
+        run("restore --config @first/node.toml --input @other/recovery.key --move");
+        saveBackup("");
+        Fingerprint removed = loadFingerprint("first");
+        run("standby remove --config @second/node.toml --fingerprint " + removed);
+
+        if (isOneCommand) {
+            run(formatRestore("new") + " --move");
+        } else {
+            assertThat(run(formatRestore("new"))).contains("has removed this host's key");
+            assertThat(listHosts(startNode("second"))).doesNotContain(removed);
+            run("move --config @new/node.toml");
+            run(formatRestore("new"));
+        }
+
+        ProverGroup provers = launchNode("new").getProvers();
+        waitForState(provers.findProver(ASN), State.READY);
+        waitForState(provers.findProver(OTHER_ASN), State.NO_POLICY);
+        assertThat(listHosts(provers.findProver(ASN))).doesNotContain(removed);
+    }
+
+    @Test
+    void restoreWithoutTheLogKeepsStricterLimitsUntilTheOperatorEndsThem() throws IOException {
+        startNode("first");
+        saveBackup("");
+        stopNodes();
+        BudgetSettings strict = new BudgetSettings(0, 16, 2);
+        configureLimits("first", strict);
+        Prover original = startNode("first");
+        waitUntil(() -> States.getLimits(original.findRecord()).equals(strict));
+        stopDaemons();
+        run(formatRestore("new"));
+        startLog();
+
+        Prover restored = startNode("new");
+        waitUntil(() -> States.getConfiguredLimits(restored.findRecord()).equals(BudgetSettings.DEFAULT));
+        assertThat(States.getLimits(restored.findRecord())).isEqualTo(strict);
+
+        waitUntil(() -> !Files.exists(getPath("new/limits.restored")));
+        run("budget set --from-config --profile @new/operator.toml");
+        assertThat(States.getLimits(restored.findRecord())).isEqualTo(BudgetSettings.DEFAULT);
+    }
+}
