@@ -135,6 +135,11 @@ final class Session implements VerifierSession, RouteTable.Listener {
     }
 
     @Override
+    public boolean hasLeak(long routeId) {
+        return table != null && table.hasLeak(routeId);
+    }
+
+    @Override
     public int getRoundMillis() {
         return loop.pipeline.getScheduler().getRoundMillis();
     }

@@ -17,7 +17,8 @@ public interface VerifierSession {
 
     /**
      * Verifies a route and watches it, replacing any route with the same {@code routeId}. The first result has
-     * {@code routeId} as its request id, and is dropped if the route is replaced or withdrawn before it is ready.
+     * {@code routeId} as its request id, and is dropped if the route is replaced or withdrawn before it is ready. A route
+     * keeps its leak, hold or lapse across an announcement with the same prefix, role and path, prepends and communities aside.
      */
     void announce(long routeId, Update update);
 
@@ -44,6 +45,11 @@ public interface VerifierSession {
     default void endBatch() {}
 
     void withdraw(long routeId);
+
+    /** Returns whether the watched route {@code routeId} has a leak that is proven, held or lapsed, which a withdrawal would end. */
+    default boolean hasLeak(long routeId) {
+        return false;
+    }
 
     /** Returns the time that a question is expected to take, for a caller that queues updates under a wait limit. */
     default int getRoundMillis() {

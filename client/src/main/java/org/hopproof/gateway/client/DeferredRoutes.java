@@ -2,12 +2,15 @@ package org.hopproof.gateway.client;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.Unpooled;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
- * The announcements of one session that exceeded its {@link SendWindow}, outside the heap and by ascending route id. Not
+ * The announcements of one session that the client sends later. Those with new, ascending route ids are outside the heap. Not
  * thread-safe.
  */
 final class DeferredRoutes {
@@ -18,6 +21,9 @@ final class DeferredRoutes {
     }
 
     private static final int PAGE_BYTES = 32 * 1024;
+
+    /** An entry of {@link #unorderedRoutes}, an array header, and an entry of {@link OutdatedRoutes}. */
+    private static final int BYTES_PER_UNORDERED_ROUTE = 96;
 
     /** Of all clients in this process. The JVM's default limit of direct memory is that of the heap. */
     private static final long MAX_TOTAL_BYTES = Runtime.getRuntime().maxMemory() / 4;
@@ -32,6 +38,9 @@ final class DeferredRoutes {
     /** The ids between the first and the last entry's that have since been announced again or withdrawn. */
     private final LongOpenHashSet obsoleteIds = new LongOpenHashSet();
 
+    /** The updates of the other routes, by id. */
+    private final Long2ObjectLinkedOpenHashMap<byte[]> unorderedRoutes = new Long2ObjectLinkedOpenHashMap<>(0);
+
     private long lastRouteId;
 
     DeferredRoutes(ByteBufAllocator allocator) {
@@ -39,7 +48,7 @@ final class DeferredRoutes {
     }
 
     boolean isEmpty() {
-        return pages.isEmpty();
+        return pages.isEmpty() && unorderedRoutes.isEmpty();
     }
 
     /** Returns false if the memory is used up. {@code routeId} must exceed every earlier one. */
@@ -58,16 +67,41 @@ final class DeferredRoutes {
         return true;
     }
 
+    /** Like {@link #addRoute}, for any {@code routeId}. It replaces an earlier entry. */
+    boolean addUnorderedRoute(long routeId, byte[] update, int start, int end) {
+        removeRoute(routeId);
+        if (TOTAL_BYTES.get() + BYTES_PER_UNORDERED_ROUTE + end - start > MAX_TOTAL_BYTES) {
+            return false;
+        }
+        TOTAL_BYTES.addAndGet(BYTES_PER_UNORDERED_ROUTE + end - start);
+        unorderedRoutes.put(routeId, Arrays.copyOfRange(update, start, end));
+        return true;
+    }
+
+    private byte[] removeUnorderedRoute(long routeId) {
+        byte[] update = unorderedRoutes.remove(routeId);
+        TOTAL_BYTES.addAndGet(-BYTES_PER_UNORDERED_ROUTE - update.length);
+        return update;
+    }
+
     void removeRoute(long routeId) {
+        if (!unorderedRoutes.isEmpty() && unorderedRoutes.containsKey(routeId)) {
+            removeUnorderedRoute(routeId);
+        }
         ByteBuf first = pages.peekFirst();
         if (first != null && routeId >= first.getLong(first.readerIndex()) && routeId <= lastRouteId) {
             obsoleteIds.add(routeId);
         }
     }
 
-    /** Removes up to {@code maxCount} of the oldest entries, and passes on those that are not obsolete. */
+    /** Removes up to {@code maxCount} of the oldest entries, the unordered ones first, and passes on those that are not obsolete. */
     void sendRoutes(int maxCount, Sender sender) {
-        for (int count = 0; count < maxCount && !pages.isEmpty(); count++) {
+        int count = 0;
+        for (; count < maxCount && !unorderedRoutes.isEmpty(); count++) {
+            long routeId = unorderedRoutes.firstLongKey();
+            sender.sendRoute(routeId, Unpooled.wrappedBuffer(removeUnorderedRoute(routeId)));
+        }
+        for (; count < maxCount && !pages.isEmpty(); count++) {
             ByteBuf page = pages.getFirst();
             long routeId = page.readLong();
             ByteBuf update = page.readSlice(page.readInt());
@@ -81,6 +115,9 @@ final class DeferredRoutes {
     }
 
     void clear() {
+        while (!unorderedRoutes.isEmpty()) {
+            removeUnorderedRoute(unorderedRoutes.firstLongKey());
+        }
         while (!pages.isEmpty()) {
             removeFirstPage();
         }

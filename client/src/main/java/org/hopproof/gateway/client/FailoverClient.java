@@ -28,7 +28,7 @@ public final class FailoverClient {
     private final Transport transport;
     private final EventLoop eventLoop;
     private final Duration timeout;
-    private final FailoverScheduler scheduler = new FailoverScheduler();
+    private final FailoverScheduler scheduler;
     private final Map<HostKey, HostConnection> connections = new LinkedHashMap<>();
     private final List<Future<?>> timers = new ArrayList<>();
     private boolean hasStandbys;
@@ -39,6 +39,7 @@ public final class FailoverClient {
         this.transport = transport;
         this.eventLoop = eventLoop;
         this.timeout = timeout;
+        scheduler = new FailoverScheduler(eventLoop);
         startTimer(() -> connections.values().forEach(HostConnection::checkConnection), CHECK_INTERVAL_MILLIS);
     }
 
@@ -70,7 +71,7 @@ public final class FailoverClient {
         return connections.computeIfAbsent(
                 new HostKey(profile.streamAddress(), profile.hostFingerprint()),
                 key -> new HostConnection(
-                        () -> new StreamClient(transport, eventLoop, key.address(), key.fingerprint(), timeout)));
+                        () -> new StreamClient(transport, eventLoop, key.address(), key.fingerprint(), timeout, true)));
     }
 
     /** Returns the number of requests that were repeated while their first host could still answer. */
@@ -83,10 +84,11 @@ public final class FailoverClient {
         return scheduler.switchCount;
     }
 
-    /** Ends the connections and refuses the requests that have no result. */
+    /** Ends the connections and refuses the requests that have no result, during this call. */
     public void close() {
         isClosed = true;
         timers.forEach(timer -> timer.cancel(false));
+        scheduler.ownResults.deliverResults();
         connections.values().forEach(HostConnection::close);
     }
 }

@@ -20,6 +20,7 @@ public final class FailoverSession {
     private final List<Endpoint> endpoints = new ArrayList<>();
     private final FailoverListener listener;
     private final Endpoint firstEndpoint;
+    private final FailoverScheduler scheduler;
 
     /** Null with one host, for which nothing is retained. */
     private final @Nullable Repeater repeater;
@@ -30,6 +31,7 @@ public final class FailoverSession {
             FailoverListener listener,
             FailoverScheduler scheduler) {
         this.listener = listener;
+        this.scheduler = scheduler;
         for (ClientProfile profile : profiles) {
             StreamListener hostListener = profiles.size() == 1 ? listener : new HostListener(endpoints.size());
             endpoints.add(connections.apply(profile).addEndpoint(profile, hostListener, this::startScan));
@@ -74,10 +76,16 @@ public final class FailoverSession {
             sendEncoded(isAnnounce, tag, routeId, bytes, 0, bytes.length);
             return;
         }
-        if (isAnnounce) {
-            withdraw(routeId);
+        if (repeater != null) {
+            if (isAnnounce) {
+                repeater.withdraw(routeId);
+            }
+            scheduler.ownResults.addResult(listener, tag, Result.refuse(Reason.MALFORMED_PATH, problem));
+        } else if (isAnnounce) {
+            firstEndpoint.session.announce(tag, routeId, update);
+        } else {
+            firstEndpoint.session.verify(tag, update, withEvidence);
         }
-        listener.onResult(tag, Result.refuse(Reason.MALFORMED_PATH, problem));
     }
 
     public void sendEncoded(boolean isAnnounce, long tag, long routeId, byte[] bytes, int startOffset, int endOffset) {

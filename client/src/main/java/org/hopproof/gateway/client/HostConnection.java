@@ -68,7 +68,7 @@ final class HostConnection {
     }
 
     private StreamSession openSession(ClientProfile profile, StreamListener listener) {
-        return client.openSession(profile.asn(), profile.credential(), listener);
+        return client.openSession(profile.asn(), profile.credential(), listener, true);
     }
 
     private boolean isServing() {

@@ -13,10 +13,16 @@ final class PendingRequests {
 
     private static final long COMPLETED = 0;
 
+    /** Added to the session's id in the entry of an announcement. */
+    private static final int ANNOUNCE_FLAG = Integer.MIN_VALUE;
+
     private final Int2ObjectOpenHashMap<StreamSession> sessions;
 
     /** Two words for each request: its tick plus 1 above its session's id, and its tag. */
     private long[] entries = new long[128];
+
+    /** By half the index of an announcement's entry, its route id. */
+    private long[] routeIds = new long[entries.length / 2];
 
     private int oldestId;
     private int nextId;
@@ -39,6 +45,22 @@ final class PendingRequests {
         entries[index] = (tick + 1L) << 32 | Integer.toUnsignedLong(sessionId);
         entries[index + 1] = tag;
         return nextId++;
+    }
+
+    /** Like {@link #addRequest}, for an announcement of {@code routeId}. */
+    int addAnnouncement(int sessionId, long tag, long routeId, int tick) {
+        int id = addRequest(sessionId | ANNOUNCE_FLAG, tag, tick);
+        routeIds[getIndex(id) / 2] = routeId;
+        return id;
+    }
+
+    int getNextId() {
+        return nextId;
+    }
+
+    /** Returns whether a request from before {@link #getNextId} returned {@code id} is pending. */
+    boolean hasRequestBefore(int id) {
+        return id - oldestId > 0;
     }
 
     /** Returns an id that is not pending. */
@@ -64,6 +86,8 @@ final class PendingRequests {
         int length = entries.length;
         entries = Arrays.copyOf(entries, 2 * length);
         System.arraycopy(entries, 0, entries, length, length);
+        routeIds = Arrays.copyOf(routeIds, length);
+        System.arraycopy(routeIds, 0, routeIds, length / 2, length / 2);
     }
 
     /** Passes {@code result} to the listener of request {@code id}. Returns false if that request is not pending. */
@@ -74,20 +98,24 @@ final class PendingRequests {
             return false;
         }
         removeRequest(id);
-        sessions.get((int) entry).listener.onResult(entries[index + 1], result);
+        sessions.get((int) entry & ~ANNOUNCE_FLAG).listener.onResult(entries[index + 1], result);
         return true;
     }
 
-    /** Completes the requests that were sent during {@code tick} or earlier. */
-    void completeUntilTick(int tick, Result result) {
+    /** Completes the requests that were sent during {@code tick} or earlier. With {@code isTimeout} the node may still reply. */
+    void completeUntilTick(int tick, Result result, boolean isTimeout) {
         while (oldestId != nextId && (int) (entries[getIndex(oldestId)] >>> 32) - 1 - tick <= 0) {
+            int index = getIndex(oldestId);
+            if (isTimeout && ((int) entries[index] & ANNOUNCE_FLAG) != 0) {
+                sessions.get((int) entries[index] & ~ANNOUNCE_FLAG).recordTimeout(routeIds[index / 2], oldestId);
+            }
             completeRequest(oldestId, result);
         }
     }
 
     void completeSession(int sessionId, Result result) {
         for (int id = oldestId, end = nextId; id != end; id++) {
-            if ((int) entries[getIndex(id)] == sessionId) {
+            if (((int) entries[getIndex(id)] & ~ANNOUNCE_FLAG) == sessionId) {
                 completeRequest(id, result);
             }
         }

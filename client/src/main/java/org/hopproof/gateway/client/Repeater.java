@@ -25,7 +25,10 @@ import org.jspecify.annotations.Nullable;
  * A route whose owner is lost, or does not serve while another host does, is moved: it is announced again, and the result is a
  * change.
  *
- * A host may answer during a call to it, and the listener may call the session. So each such call comes after the change of state.
+ * A leak stays at a connected host until that host ends it, or another host proves or refutes it. Any other result of another
+ * host only lacks information, and is ignored. So is a timeout or an overload of the first host, whose refusal holds the leak.
+ *
+ * The listener may call the session, so each call to it comes after the change of state. No host answers during a call to it.
  */
 /** The state machine of a session on several hosts. It reads no clock and does no I/O. Not thread-safe. */
 final class Repeater {
@@ -69,8 +72,9 @@ final class Repeater {
     /** The moves in a tick after a request of this session was overdue or refused. */
     private static final int CONGESTED_MOVE_COUNT = 4;
 
-    private static final Result SUPERSEDED =
-            Result.refuse(Reason.NONE, "the route was replaced or withdrawn before its verdict was ready");
+    /** The wait before a leak that another host has neither proven nor refuted is moved again. */
+    private static final int LEAK_MOVE_RETRY_TICKS = 100;
+
     private static final Result LOST =
             Result.refuse(Reason.UNREACHABLE, "the connection to the host that had the route has ended");
 
@@ -101,6 +105,7 @@ final class Repeater {
     private int scanLimit;
     private int remainingScanCount;
     private int remainingGraceTicks;
+    private int remainingRetryTicks;
     private boolean isCongested;
 
     Repeater(List<? extends Host> hosts, FailoverListener listener, FailoverScheduler scheduler) {
@@ -113,45 +118,71 @@ final class Repeater {
     void sendEncoded(boolean isAnnounce, long tag, long routeId, byte[] bytes, int start, int end) {
         budget.recordRequest(scheduler.tick);
         int slot = isAnnounce ? routes.findOrAddSlot(routeId) : NONE;
-        int host = isAnnounce && routes.leakSlots.get(slot) ? selectHoldingHost(slot) : selectHost();
         Request request = requests.addRequest(isAnnounce ? Kind.ANNOUNCE : Kind.VERIFY, routeId, bytes, start, end);
+        if (isAnnounce) {
+            inheritLeak(request, slot);
+        }
+        int host = request.leak == null ? selectHost() : request.leakHost;
         request.tag = tag;
         request.sentTick = scheduler.tick;
         request.firstHost = host;
         recentRequests.addRequest(request);
         scheduler.activateRepeater(this);
-        Request replaced = null;
         if (isAnnounce) {
             request.slot = slot;
-            replaced = releaseRoute(slot, host);
+            supersedeRequest(slot);
+            releaseRoute(slot, host);
             routes.requestIndices[slot] = (int) request.id;
         }
-        long replacedTag = replaced == null ? 0 : replaced.tag;
         sendRequest(request, host);
-        if (replaced != null) {
-            listener.onResult(replacedTag, SUPERSEDED);
+    }
+
+    /** Moves the leak of {@code slot} to {@code request} if that repeats it. Only the host that has a leak can keep it. */
+    private void inheritLeak(Request request, int slot) {
+        Request previous = findRequest(slot);
+        boolean isPending = previous != null && previous.kind == Kind.ANNOUNCE;
+        KnownLeak leak = previous != null && isPending ? previous.leak : routes.findLeak(slot);
+        if (leak == null) {
+            return;
         }
+        routes.setLeak(slot, null);
+        int host = previous != null && isPending ? previous.leakHost : findOwnerHost(slot);
+        if (host != NONE && hosts[host].getState() != HostState.DOWN && leak.isRepeatedBy(decodeUpdate(request))) {
+            request.leak = leak;
+            request.leakHost = host;
+        }
+    }
+
+    private static Update decodeUpdate(Request request) {
+        Update update = new Update();
+        return UpdateCodec.readUpdate(request.update, 0, request.length, update) == null ? update : new Update();
     }
 
     void withdraw(long routeId) {
         int slot = routes.findSlot(routeId);
         if (slot != NONE) {
-            Request replaced = releaseRoute(slot, NONE);
+            supersedeRequest(slot);
+            releaseRoute(slot, NONE);
             routes.removeSlot(slot);
-            if (replaced != null) {
-                listener.onResult(replaced.tag, SUPERSEDED);
-            }
         }
     }
 
-    /**
-     * Removes the route's owner and request, and withdraws it from each host but {@code keptHost}. Returns that request if the
-     * listener still awaits its result.
-     */
-    private @Nullable Request releaseRoute(int slot, int keptHost) {
+    private @Nullable Request findRequest(int slot) {
+        return routes.requestIndices[slot] == NONE ? null : requests.getRequest(routes.requestIndices[slot]);
+    }
+
+    private void supersedeRequest(int slot) {
+        Request request = findRequest(slot);
+        if (request != null && request.kind != Kind.MOVE) {
+            scheduler.ownResults.addResult(listener, request.tag, StreamClient.SUPERSEDED);
+        }
+    }
+
+    /** Removes the route's owner and request, and withdraws it from each host but {@code keptHost}. */
+    private void releaseRoute(int slot, int keptHost) {
         int ownerHost = findOwnerHost(slot);
         int hostMask = ownerHost == NONE ? 0 : 1 << ownerHost;
-        Request request = routes.requestIndices[slot] == NONE ? null : requests.getRequest(routes.requestIndices[slot]);
+        Request request = findRequest(slot);
         if (request != null) {
             hostMask |= request.sentMask;
             removeRequest(request);
@@ -162,7 +193,6 @@ final class Repeater {
                 hosts[host].withdraw(routes.routeIds[slot]);
             }
         }
-        return request == null || request.kind == Kind.MOVE ? null : request;
     }
 
     private void removeRequest(Request request) {
@@ -191,15 +221,6 @@ final class Repeater {
             }
         }
         return preferredHost;
-    }
-
-    /** While the log is stale, only the host that has a leak can hold it across a repeated announcement. */
-    private int selectHoldingHost(int slot) {
-        int host = findOwnerHost(slot);
-        if (host == NONE && routes.requestIndices[slot] != NONE) {
-            host = requests.getRequest(routes.requestIndices[slot]).firstHost;
-        }
-        return host == NONE || hosts[host].getState() == HostState.DOWN ? selectHost() : host;
     }
 
     /** Returns the best host outside {@code excludedMask} that is not down, or NONE. */
@@ -258,6 +279,7 @@ final class Repeater {
 
     /** Takes the result of {@code host} for the tag that it was given. */
     void handleResult(int host, long id, Result result) {
+        scheduler.ownResults.deliverResults();
         Request request = requests.findRequest(id);
         if (host == preferredHost && isConclusive(result)) {
             stall.recordConclusiveResult();
@@ -268,19 +290,31 @@ final class Repeater {
             stall.recordFailure();
         }
         if (request != null) {
+            Result kept = request.leak != null && host == request.leakHost ? holdLeak(result) : result;
             request.pendingMask &= ~(1 << host);
-            request.watchingMask |= isWatched(result) ? 1 << host : 0;
-            advanceRequest(request, host, result);
+            request.watchingMask |= isWatched(kept) ? 1 << host : 0;
+            advanceRequest(request, host, kept);
         }
     }
 
+    /** Adds {@link Result#leakHeld} to a refusal from the host that has the leak, if its verdict still follows as a change. */
+    private static Result holdLeak(Result result) {
+        if (result.verdict != Verdict.REFUSED || !(isWatched(result) || result.reason == Reason.TIMEOUT)) {
+            return result;
+        }
+        Result held = result.copy();
+        held.leakHeld = true;
+        return held;
+    }
+
     void handleChange(int host, long routeId, Result result) {
+        scheduler.ownResults.deliverResults();
         int slot = routes.findSlot(routeId);
         if (slot == NONE) {
             return;
         }
         if (routes.owners[slot] == currentOwners[host]) {
-            routes.leakSlots.set(slot, isLeak(result));
+            routes.setLeak(slot, isLeak(result) ? updateLeak(slot, result) : null);
             listener.onVerdictChange(routeId, result);
         } else if (routes.requestIndices[slot] != NONE) {
             Request request = requests.getRequest(routes.requestIndices[slot]);
@@ -291,14 +325,27 @@ final class Repeater {
         }
     }
 
+    private KnownLeak updateLeak(int slot, Result result) {
+        KnownLeak leak = routes.findLeak(slot);
+        if (leak != null) {
+            return leak.applyResult(result);
+        }
+        Update update = new Update();
+        listener.readRoute(routes.routeIds[slot], update);
+        return KnownLeak.create(update, result);
+    }
+
     /** Returns whether a host that gives an announcement this result also sends its changes. */
     private static boolean isWatched(Result result) {
-        return result.verdict != Verdict.REFUSED || (result.reason == Reason.OVERLOADED && result.detail == null);
+        return result.verdict != Verdict.REFUSED
+                || result.leakHeld
+                || (result.reason == Reason.OVERLOADED && result.detail == null);
     }
 
     /** Returns whether {@code result} is the client's own, for a host that has not answered. */
     private static boolean isUnanswered(Result result) {
         return result.verdict == Verdict.REFUSED
+                && !result.leakHeld
                 && (result.reason == Reason.UNREACHABLE || result.reason == Reason.TIMEOUT);
     }
 
@@ -327,6 +374,15 @@ final class Repeater {
             completeMove(request, host, result);
             return;
         }
+        if (request.leak != null
+                && host != request.leakHost
+                && !(isConclusive(result) && replacesLeak(request.leak, result))) {
+            if (request.pendingMask == 0 && request.heldResult != null) {
+                completeRequest(request, request.heldHost, request.heldResult);
+            }
+            return;
+        }
+        recordLeak(request, host, result);
         if (isConclusive(result)) {
             scoreResult(request, host);
             completeRequest(request, host, result);
@@ -355,6 +411,21 @@ final class Repeater {
         }
     }
 
+    private static boolean replacesLeak(KnownLeak leak, Result result) {
+        return isLeak(result) || leak.isRefutedBy(result);
+    }
+
+    /** A leak stays with its host until that host ends it, or the request is completed. */
+    private static void recordLeak(Request request, int host, Result result) {
+        KnownLeak leak = request.leak;
+        if (isLeak(result) && (request.kind != Kind.VERIFY || !isConclusive(result))) {
+            request.leakHost = host;
+            request.leak = leak == null ? KnownLeak.create(decodeUpdate(request), result) : leak.applyResult(result);
+        } else if (host == request.leakHost) {
+            request.leak = null;
+        }
+    }
+
     private void scoreResult(Request request, int host) {
         if (request.firstHost != preferredHost) {
             return;
@@ -379,7 +450,7 @@ final class Repeater {
         if (request.kind == Kind.VERIFY) {
             removeRequest(request);
         } else {
-            settleRoute(request.slot, host, result);
+            settleRoute(request, host, result);
         }
         listener.onResult(tag, result);
     }
@@ -387,6 +458,7 @@ final class Repeater {
     /** A move that is refused, or tells less than the owner might, leaves the route as it is and is tried again. */
     private void completeMove(Request request, int host, Result result) {
         long routeId = request.routeId;
+        KnownLeak leak = findOwnerHost(request.slot) == NONE ? null : routes.findLeak(request.slot);
         boolean mayReplace =
                 result.verdict != Verdict.REFUSED && (isLeak(result) || findOwnerHost(request.slot) == NONE);
         if (!isConclusive(result) && !mayReplace) {
@@ -394,16 +466,27 @@ final class Repeater {
             hosts[host].withdraw(routeId);
             isCongested = true;
             startScan();
+        } else if (leak != null && !replacesLeak(leak, result)) {
+            removeRequest(request);
+            hosts[host].withdraw(routeId);
+            remainingRetryTicks = remainingRetryTicks == 0 ? LEAK_MOVE_RETRY_TICKS : remainingRetryTicks;
+            scheduler.activateRepeater(this);
         } else {
-            settleRoute(request.slot, host, result);
+            settleRoute(request, host, result);
             listener.onVerdictChange(routeId, result);
         }
     }
 
-    private void settleRoute(int slot, int host, Result result) {
+    private void settleRoute(Request request, int host, Result result) {
+        int slot = request.slot;
         boolean isWatched = isWatched(result);
+        KnownLeak leak = request.leak;
+        routes.setLeak(
+                slot,
+                !isLeak(result)
+                        ? null
+                        : leak == null ? KnownLeak.create(decodeUpdate(request), result) : leak.applyResult(result));
         releaseRoute(slot, isWatched ? host : NONE);
-        routes.leakSlots.set(slot, isLeak(result));
         if (isWatched) {
             routes.owners[slot] = currentOwners[host];
         } else if (!isUnanswered(result)) {
@@ -417,11 +500,13 @@ final class Repeater {
 
     /** Follows the results of all requests that were pending on the connection to {@code host}. */
     void handleLoss(int host) {
+        scheduler.ownResults.deliverResults();
         currentOwners[host] += hosts.length;
         remainingGraceTicks = remainingGraceTicks == 0 ? GRACE_TICKS : remainingGraceTicks;
         for (int index = 0; index < requests.getIndexLimit(); index++) {
             Request request = requests.getRequest(index);
             request.watchingMask &= ~(1 << host);
+            request.leak = request.leakHost == host ? null : request.leak;
             if (request.heldResult != null && request.heldHost == host) {
                 request.heldResult = LOST;
             }
@@ -441,10 +526,12 @@ final class Repeater {
                 || !overdueRequests.isEmpty()
                 || !lateRequests.isEmpty()
                 || remainingScanCount > 0
+                || remainingRetryTicks > 0
                 || remainingGraceTicks > 0;
     }
 
     void advanceTick() {
+        scheduler.ownResults.deliverResults();
         stall.beginTick();
         for (Request request; (request = recentRequests.pollRequest(scheduler.tick - OVERDUE_TICKS)) != null; ) {
             overdueRequests.addRequest(request);
@@ -467,6 +554,9 @@ final class Repeater {
         if (remainingGraceTicks > 0 && --remainingGraceTicks == 0) {
             endLostVerdicts();
         }
+        if (remainingRetryTicks > 0 && --remainingRetryTicks == 0) {
+            startScan();
+        }
         int maxMoveCount = isCongested ? CONGESTED_MOVE_COUNT : FailoverScheduler.MAX_PENDING_MOVES;
         isCongested = false;
         if (remainingScanCount > 0) {
@@ -485,6 +575,7 @@ final class Repeater {
         for (int slot = 0; slot < routes.slotCount; slot++) {
             if (routes.owners[slot] >= 0 && findOwnerHost(slot) == NONE) {
                 routes.owners[slot] = NONE;
+                routes.setLeak(slot, null);
                 listener.onVerdictChange(routes.routeIds[slot], LOST);
             }
         }

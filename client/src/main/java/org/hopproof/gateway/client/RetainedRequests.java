@@ -40,6 +40,12 @@ final class RetainedRequests {
 
         int heldHost;
 
+        /** The leak of this request's path that {@link #leakHost} has proven or holds. */
+        @Nullable
+        KnownLeak leak;
+
+        int leakHost;
+
         /** The neighbors in a {@link Timeline}, or the request itself. */
         private Request previous = this;
 
@@ -126,6 +132,7 @@ final class RetainedRequests {
         request.pendingMask = 0;
         request.watchingMask = 0;
         request.heldResult = null;
+        request.leak = null;
         freeRequests.add(request);
     }
 }

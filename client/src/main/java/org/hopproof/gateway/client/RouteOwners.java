@@ -1,9 +1,10 @@
 package org.hopproof.gateway.client;
 
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.util.Arrays;
-import java.util.BitSet;
+import org.jspecify.annotations.Nullable;
 
 /**
  * For each watched route of a session, the connection whose verdict stands and the request that is pending. A route keeps its
@@ -21,8 +22,8 @@ final class RouteOwners {
     int[] requestIndices = new int[16];
     int slotCount;
 
-    /** The slots whose last result had a proven or a held leak. */
-    final BitSet leakSlots = new BitSet();
+    /** By slot, the leak that a host has proven or holds. */
+    private final Int2ObjectOpenHashMap<KnownLeak> leaks = new Int2ObjectOpenHashMap<>(0);
 
     private final Long2IntOpenHashMap slotsByRouteId = new Long2IntOpenHashMap();
     private final IntArrayList freeSlots = new IntArrayList();
@@ -55,10 +56,23 @@ final class RouteOwners {
         return slot;
     }
 
+    @Nullable
+    KnownLeak findLeak(int slot) {
+        return leaks.isEmpty() ? null : leaks.get(slot);
+    }
+
+    void setLeak(int slot, @Nullable KnownLeak leak) {
+        if (leak != null) {
+            leaks.put(slot, leak);
+        } else if (!leaks.isEmpty()) {
+            leaks.remove(slot);
+        }
+    }
+
     void removeSlot(int slot) {
         slotsByRouteId.remove(routeIds[slot]);
         owners[slot] = FREE;
-        leakSlots.clear(slot);
+        setLeak(slot, null);
         freeSlots.add(slot);
     }
 }

@@ -28,6 +28,7 @@ import java.util.concurrent.TimeUnit;
 import org.hopproof.core.path.Update;
 import org.hopproof.core.verdict.Reason;
 import org.hopproof.core.verdict.Result;
+import org.hopproof.core.verdict.Verdict;
 import org.hopproof.net.Address;
 import org.hopproof.net.Fingerprint;
 import org.hopproof.net.PinnedTls;
@@ -41,17 +42,18 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Every request gets exactly one result. The client itself refuses a request as {@code unreachable} once the
  * connection has ended, as {@code timeout} when the node does not reply, and as {@code overloaded} when the node does
- * not read. It never reconnects.
+ * not read. Once it has answered an announcement, the listener hears nothing of that route's earlier paths. It disconnects after
+ * 10 s of silence, whatever the timeout, and never reconnects.
  *
  * <p>While the node refuses a flood of routes, the client refuses those beyond a session's {@link SendWindow} itself. It sends
- * them later, and their verdicts arrive as changes, like those of the routes that the node has refused. The same holds for new
+ * them later, and their verdicts arrive as changes, like those of the routes that the node has refused. The same holds for all
  * routes while the node does not read.
  *
  * <p>The constructor and every method must be called on one event loop. {@link VerifyClient} is the thread-safe facade.
  */
 public final class StreamClient {
     private static final int TICK_MILLIS = 50;
-    private static final int MIN_SILENCE_TICKS = 10_000 / TICK_MILLIS;
+    private static final int MAX_SILENCE_TICKS = 10_000 / TICK_MILLIS;
 
     /** Less than the capacity by more than a usual request, so that the buffer does not grow. */
     private static final int WRITE_THRESHOLD_BYTES = 31 * 1024;
@@ -64,6 +66,10 @@ public final class StreamClient {
     /** The node's own result for a route that stays watched. */
     private static final Result DEFERRED = Result.refuse(Reason.OVERLOADED, null);
 
+    /** The node's own result for an announcement whose route was changed first. */
+    static final Result SUPERSEDED =
+            Result.refuse(Reason.NONE, "the route was replaced or withdrawn before its verdict was ready");
+
     final FloodDetector floodDetector = new FloodDetector();
     private final Address address;
     private final Channel channel;
@@ -72,6 +78,8 @@ public final class StreamClient {
     private final Int2ObjectOpenHashMap<StreamSession> sessions = new Int2ObjectOpenHashMap<>();
     private final PendingRequests pending = new PendingRequests(sessions);
     private final Set<StreamSession> deferringSessions = new HashSet<>();
+    private final Set<StreamSession> repeatingSessions = new HashSet<>();
+    private final ResultQueue ownResults;
     private final Update deferredUpdate = new Update();
     private final Runnable flushTask = this::runScheduledFlush;
 
@@ -112,6 +120,7 @@ public final class StreamClient {
             Duration timeout,
             boolean acceptsStaleMark) {
         this.address = address;
+        ownResults = new ResultQueue(eventLoop);
         timeoutTicks = (int) (timeout.toMillis() / TICK_MILLIS) + 1;
         timedOut = Result.refuse(Reason.TIMEOUT, "no result from " + address + " in " + timeout.toMillis() + " ms");
         overloaded = Result.refuse(Reason.OVERLOADED, "the send queue to " + address + " is full");
@@ -134,7 +143,12 @@ public final class StreamClient {
 
     /** Opens a session as network {@code asn}. */
     public StreamSession openSession(int asn, String credential, StreamListener listener) {
-        StreamSession session = new StreamSession(this, nextSessionId++, listener);
+        return openSession(asn, credential, listener, false);
+    }
+
+    /** With {@code appliesStaleMark}, the listener must be a {@link RouteSource}, and gets changes in place of the mark. */
+    StreamSession openSession(int asn, String credential, StreamListener listener, boolean appliesStaleMark) {
+        StreamSession session = new StreamSession(this, nextSessionId++, listener, appliesStaleMark);
         if (disconnected != null) {
             session.opened.completeExceptionally(new IOException(disconnected.detail));
             return session;
@@ -166,9 +180,10 @@ public final class StreamClient {
         return (tick - lastReadTick) * TICK_MILLIS;
     }
 
-    /** Ends the connection and refuses the requests that have no result. */
+    /** Ends the connection and refuses the requests that have no result, during this call. */
     public void close() {
         disconnect("the client closed the connection");
+        ownResults.deliverResults();
     }
 
     void sendRequest(StreamSession session, int type, long tag, long routeId, Update update, boolean withEvidence) {
@@ -192,7 +207,7 @@ public final class StreamClient {
         if (type == Frames.ANNOUNCE
                 && mustDefer(session, routeId, refusal)
                 && deferRoute(session, routeId, bytes, start, end)) {
-            session.listener.onResult(tag, DEFERRED);
+            ownResults.addResult(session.listener, tag, DEFERRED);
         } else if (refusal != null) {
             refuseRequest(session, type, tag, routeId, refusal);
         } else {
@@ -200,12 +215,11 @@ public final class StreamClient {
         }
     }
 
-    /** Only a route that replaces none may be deferred, or the node's results for the earlier one would follow the refusal. */
+    /** The window holds back only new, ascending routes, which take the least memory. */
     private boolean mustDefer(StreamSession session, long routeId, @Nullable Result refusal) {
-        boolean isBlocked = refusal == null
-                ? session.window.isLimited() && !session.window.admitRoute(tick)
+        return refusal == null
+                ? session.window.isLimited() && !session.window.admitRoute(tick) && routeId > session.maxRouteId
                 : refusal.reason == Reason.OVERLOADED;
-        return isBlocked && routeId > session.maxRouteId;
     }
 
     private boolean deferRoute(StreamSession session, long routeId, byte[] bytes, int start, int end) {
@@ -213,10 +227,38 @@ public final class StreamClient {
             session.deferredRoutes = new DeferredRoutes(channel.alloc());
             deferringSessions.add(session);
         }
-        boolean isDeferred =
-                session.deferredRoutes.addRoute(routeId, bytes, start, session.routeSource == null ? end : start);
-        session.maxRouteId = isDeferred ? routeId : session.maxRouteId;
+        int keptEnd = session.routeSource == null ? end : start;
+        boolean isNew = routeId > session.maxRouteId;
+        boolean isDeferred = isNew
+                ? session.deferredRoutes.addRoute(routeId, bytes, start, keptEnd)
+                : session.deferredRoutes.addUnorderedRoute(routeId, bytes, start, keptEnd);
+        if (isDeferred) {
+            session.recordRoute(routeId, true);
+        }
+        if (isDeferred && !isNew) {
+            session.outdatedRoutes.recordUnsentAnnouncement(routeId);
+        }
         return isDeferred;
+    }
+
+    private void sendWaitingRoutes() {
+        if (!deferringSessions.isEmpty()) {
+            deferringSessions.removeIf(this::sendDeferredRoutes);
+        }
+        if (!repeatingSessions.isEmpty()) {
+            repeatingSessions.removeIf(this::repeatMarkedRoutes);
+        }
+    }
+
+    /** Returns whether no route is left. It waits for the earlier requests, since a repetition would supersede one of its route. */
+    private boolean repeatMarkedRoutes(StreamSession session) {
+        MarkedRoutes routes = Objects.requireNonNull(session.markedRoutes);
+        if (findRefusal(session) == null && !pending.hasRequestBefore(session.firstUnmarkedRequestId)) {
+            for (int count = session.window.takeSpareCount(tick); count > 0 && routes.hasRouteToRepeat(); count--) {
+                sendDeferredRoute(session, routes.pollRouteToRepeat(), Unpooled.EMPTY_BUFFER);
+            }
+        }
+        return !routes.hasRouteToRepeat();
     }
 
     /** Returns whether no route is left. No request waits for their results, which therefore count as changes. */
@@ -244,7 +286,10 @@ public final class StreamClient {
         writeIfFull(buffer);
     }
 
-    private void dropDeferredRoutes(StreamSession session) {
+    private void dropWaitingRoutes(StreamSession session) {
+        if (session.markedRoutes != null) {
+            session.markedRoutes.close();
+        }
         if (session.deferredRoutes != null) {
             session.deferredRoutes.clear();
             session.deferredRoutes = null;
@@ -253,15 +298,18 @@ public final class StreamClient {
     }
 
     private ByteBuf beginRequest(StreamSession session, int type, long tag, long routeId, int updateLength) {
-        if (type == Frames.ANNOUNCE) {
-            session.recordReplacement(routeId);
+        if (type != Frames.ANNOUNCE) {
+            return beginFrame(session, type, pending.addRequest(session.id, tag, tick), routeId, updateLength);
         }
-        return beginFrame(session, type, pending.addRequest(session.id, tag, tick), routeId, updateLength);
+        session.recordReplacement(routeId, true);
+        return beginFrame(
+                session, type, pending.addAnnouncement(session.id, tag, routeId, tick), routeId, updateLength);
     }
 
     private ByteBuf beginFrame(StreamSession session, int type, int requestId, long routeId, int updateLength) {
         if (type == Frames.ANNOUNCE) {
             session.window.recordAnnouncement();
+            session.outdatedRoutes.recordSentAnnouncement(routeId, requestId);
         }
         ByteBuf buffer = getOutput();
         long header = (long) type << 24 | ((type == Frames.ANNOUNCE ? 16 : 8) + updateLength);
@@ -276,11 +324,15 @@ public final class StreamClient {
     }
 
     private void refuseRequest(StreamSession session, int type, long tag, long routeId, Result refusal) {
-        if (type == Frames.ANNOUNCE) {
+        if (type == Frames.ANNOUNCE
+                && routeId <= session.maxRouteId
+                && disconnected == null
+                && session.refusal == null) {
             // The route that this one replaces must not stay watched.
             sendWithdraw(session, routeId);
+            session.outdatedRoutes.recordUnsentAnnouncement(routeId);
         }
-        session.listener.onResult(tag, refusal);
+        ownResults.addResult(session.listener, tag, refusal);
     }
 
     private @Nullable Result findRefusal(StreamSession session) {
@@ -296,7 +348,7 @@ public final class StreamClient {
 
     void sendWithdraw(StreamSession session, long routeId) {
         if (disconnected == null && session.refusal == null) {
-            session.recordReplacement(routeId);
+            session.recordReplacement(routeId, false);
             ByteBuf buffer = getOutput();
             Frames.writeHeader(buffer, Frames.WITHDRAW, 12);
             buffer.writeInt(session.id).writeLong(routeId);
@@ -314,8 +366,9 @@ public final class StreamClient {
 
     private void endSession(StreamSession session, String cause) {
         session.refusal = Result.refuse(Reason.UNREACHABLE, cause);
-        dropDeferredRoutes(session);
+        dropWaitingRoutes(session);
         session.opened.completeExceptionally(new IOException(cause));
+        ownResults.deliverResults();
         pending.completeSession(session.id, session.refusal);
         sessions.remove(session.id);
     }
@@ -349,7 +402,10 @@ public final class StreamClient {
             return;
         }
         output = null;
-        if (isSecured) {
+        if (isSecured && !channel.isActive()) {
+            // The write would fail at once, and so end the connection during the listener's own call.
+            buffer.release();
+        } else if (isSecured) {
             channel.write(buffer, channel.voidPromise());
         } else {
             handshakeBacklogBytes += buffer.readableBytes();
@@ -357,14 +413,14 @@ public final class StreamClient {
         }
     }
 
-    private void advanceTick() {
+    void advanceTick() {
         tick++;
         floodDetector.beginPeriod(tick);
-        deferringSessions.removeIf(this::sendDeferredRoutes);
-        pending.completeUntilTick(tick - timeoutTicks, timedOut);
-        int silenceTicks = Math.max(MIN_SILENCE_TICKS, timeoutTicks);
-        if (tick - lastReadTick > silenceTicks) {
-            disconnect("nothing was received for " + silenceTicks * TICK_MILLIS / 1000 + " s");
+        sendWaitingRoutes();
+        ownResults.deliverResults();
+        pending.completeUntilTick(tick - timeoutTicks, timedOut, true);
+        if (tick - lastReadTick > MAX_SILENCE_TICKS) {
+            disconnect("nothing was received for " + MAX_SILENCE_TICKS * TICK_MILLIS / 1000 + " s");
         }
     }
 
@@ -390,13 +446,14 @@ public final class StreamClient {
         }
         handshakeBacklog.forEach(ByteBuf::release);
         handshakeBacklog.clear();
-        List.copyOf(deferringSessions).forEach(this::dropDeferredRoutes);
+        sessions.values().forEach(this::dropWaitingRoutes);
         List<StreamSession> lost = sessions.values().stream()
                 .filter(session -> session.refusal == null)
                 .toList();
         IOException failure = new IOException(message);
         lost.forEach(session -> session.opened.completeExceptionally(failure));
-        pending.completeUntilTick(tick, disconnected);
+        ownResults.deliverResults();
+        pending.completeUntilTick(tick, disconnected, false);
         sessions.clear();
         lost.forEach(session -> session.listener.onSessionLost(message));
     }
@@ -416,14 +473,13 @@ public final class StreamClient {
 
         @Override
         public void channelReadComplete(ChannelHandlerContext context) {
-            if (!deferringSessions.isEmpty()) {
-                deferringSessions.removeIf(StreamClient.this::sendDeferredRoutes);
-            }
+            sendWaitingRoutes();
             context.fireChannelReadComplete();
         }
 
         @Override
         protected void handleFrame(int type, byte[] bytes, int start, int end) {
+            ownResults.deliverResults();
             if (disconnected != null) {
                 return;
             }
@@ -437,14 +493,26 @@ public final class StreamClient {
             if (session == null) {
                 return;
             }
-            if (type == Frames.ROUTE_RESULT) {
-                session.window.recordResult(result.reason == Reason.OVERLOADED && result.detail == null, tick);
+            if (type == Frames.RESULT) {
+                pending.completeRequest((int) INT.get(bytes, start + 4), result);
+                return;
             }
-            boolean isFirst =
-                    type != Frames.VERDICT_CHANGE && pending.completeRequest((int) INT.get(bytes, start + 4), result);
+            long routeId = (long) LONG.get(bytes, resultStart - Long.BYTES);
+            if (type == Frames.ROUTE_RESULT) {
+                handleRouteResult(session, (int) INT.get(bytes, start + 4), routeId);
+            } else if (session.outdatedRoutes.acceptsChange(routeId)) {
+                session.listener.onVerdictChange(routeId, session.applyStaleMark(routeId, result));
+            }
+        }
+
+        private void handleRouteResult(StreamSession session, int requestId, long routeId) {
+            session.window.recordResult(result.reason == Reason.OVERLOADED && result.detail == null, tick);
+            boolean isSuperseded = !session.outdatedRoutes.acceptResult(routeId, requestId)
+                    || (result.verdict == Verdict.REFUSED && result.reason == Reason.NONE);
+            Result reported = isSuperseded ? SUPERSEDED : session.applyStaleMark(routeId, result);
             // The result of an announce that has timed out or was deferred here still describes a watched route.
-            if (!isFirst && type != Frames.RESULT) {
-                session.listener.onVerdictChange((long) LONG.get(bytes, resultStart - Long.BYTES), result);
+            if (!pending.completeRequest(requestId, reported) && !isSuperseded) {
+                session.listener.onVerdictChange(routeId, reported);
             }
         }
 
@@ -471,6 +539,10 @@ public final class StreamClient {
             StreamSession session = sessions.get(body.readInt());
             if (session != null) {
                 session.countStaleMark(body.readBoolean());
+                if (session.markedRoutes != null && session.markedRoutes.hasRouteToRepeat()) {
+                    session.firstUnmarkedRequestId = pending.getNextId();
+                    repeatingSessions.add(session);
+                }
             }
         }
 

@@ -2,7 +2,10 @@ package org.hopproof.gateway.client;
 
 import org.hopproof.core.verdict.Result;
 
-/** Receives one session's results on the client's event loop. It must not block. The result is reused after a call. */
+/**
+ * Receives one session's results on the client's event loop. It must not block, and may call the session. No verify, announce or
+ * withdraw calls it before it returns. The result is reused after a call.
+ */
 @FunctionalInterface
 public interface StreamListener {
     /** Called exactly once for each verify and each announce, with the {@code tag} that the request was given. */
@@ -12,7 +15,7 @@ public interface StreamListener {
     default void onVerdictChange(long routeId, Result result) {}
 
     /**
-     * Called only on a client that accepts the stale mark. The node sets it when its log becomes stale, and clears it once
+     * Called only on a {@link StreamClient} that accepts the stale mark. The node sets it when its log becomes stale, and clears it once
      * each watched route has had its change. While it is set, each verdict counts as Unknown, and each proven leak as held.
      */
     default void onStaleMark(boolean isSet) {}

@@ -15,6 +15,13 @@ public final class StreamSession {
     final @Nullable RouteSource routeSource;
     final SendWindow window;
     final CompletableFuture<Void> opened = new CompletableFuture<>();
+    final OutdatedRoutes outdatedRoutes = new OutdatedRoutes();
+
+    /** Null if the listener applies the stale mark itself, or never gets one. */
+    final @Nullable MarkedRoutes markedRoutes;
+
+    /** The first request after the stale mark was last cleared. */
+    int firstUnmarkedRequestId;
 
     /** The result of every request once the session is closed or denied. */
     @Nullable
@@ -34,26 +41,52 @@ public final class StreamSession {
     /** Each of the node's threads sets and clears a mark of its own. */
     private int staleMarkCount;
 
-    StreamSession(StreamClient client, int id, StreamListener listener) {
+    StreamSession(StreamClient client, int id, StreamListener listener, boolean appliesStaleMark) {
         this.client = client;
         this.id = id;
         this.listener = listener;
         routeSource = listener instanceof RouteSource source ? source : null;
         window = new SendWindow(client.floodDetector);
+        markedRoutes = appliesStaleMark ? new MarkedRoutes(listener) : null;
     }
 
     /** Precedes each announcement or withdrawal of {@code routeId} that is sent at once. */
-    void recordReplacement(long routeId) {
-        maxRouteId = Math.max(maxRouteId, routeId);
+    void recordReplacement(long routeId, boolean isAnnounce) {
         if (deferredRoutes != null) {
             deferredRoutes.removeRoute(routeId);
         }
+        recordRoute(routeId, isAnnounce);
+    }
+
+    /** Follows each announcement or withdrawal of {@code routeId} that is sent or deferred. */
+    void recordRoute(long routeId, boolean isAnnounce) {
+        maxRouteId = Math.max(maxRouteId, routeId);
+        if (markedRoutes != null) {
+            markedRoutes.setWatched(routeId, isAnnounce);
+        }
+    }
+
+    void recordTimeout(long routeId, int requestId) {
+        outdatedRoutes.recordTimeout(routeId, requestId);
+        if (markedRoutes != null) {
+            markedRoutes.forgetVerdict(routeId);
+        }
+    }
+
+    /** Returns what the listener gets for the node's {@code result} of {@code routeId}. */
+    Result applyStaleMark(long routeId, Result result) {
+        return markedRoutes == null ? result : markedRoutes.applyMark(routeId, result);
     }
 
     void countStaleMark(boolean isSet) {
         staleMarkCount += isSet ? 1 : -1;
-        if (staleMarkCount == (isSet ? 1 : 0)) {
+        if (staleMarkCount != (isSet ? 1 : 0)) {
+            return;
+        }
+        if (markedRoutes == null) {
             listener.onStaleMark(isSet);
+        } else {
+            markedRoutes.setMark(isSet);
         }
     }
 
@@ -95,7 +128,7 @@ public final class StreamSession {
         client.sendWithdraw(this, routeId);
     }
 
-    /** Drops the watched routes. Requests without a result are refused. */
+    /** Drops the watched routes. Requests without a result are refused, during this call. */
     public void close() {
         client.closeSession(this);
     }

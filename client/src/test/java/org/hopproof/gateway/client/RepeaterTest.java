@@ -2,10 +2,12 @@ package org.hopproof.gateway.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.SplittableRandom;
 import java.util.stream.LongStream;
 import org.hopproof.core.path.Role;
@@ -26,7 +28,8 @@ class RepeaterTest implements FailoverListener {
 
     private record Request(long routeId, long sentMillis) {}
 
-    private final FailoverScheduler scheduler = new FailoverScheduler();
+    private final Queue<Runnable> tasks = new ArrayDeque<>();
+    private final FailoverScheduler scheduler = new FailoverScheduler(tasks::add);
     private final List<SimulatedHost> hosts = new ArrayList<>();
     private final Map<Long, Request> pendingRequests = new HashMap<>();
 
@@ -36,6 +39,7 @@ class RepeaterTest implements FailoverListener {
     private final Map<Long, Result> verdicts = new HashMap<>();
     private Runnable resultAction = () -> {};
     private Repeater repeater;
+    private boolean isInCall;
     private long nowMillis;
     private int lastAsn;
     private int epoch;
@@ -57,17 +61,22 @@ class RepeaterTest implements FailoverListener {
             verdicts.remove(routeId);
         }
         byte[] bytes = UpdateCodec.encodeUpdate(Update.of(Role.PROVIDER, asn), false);
+        isInCall = true;
         repeater.sendEncoded(routeId != NO_ROUTE, asn, routeId, bytes, 0, bytes.length);
+        isInCall = false;
     }
 
     private void withdrawRoute(long routeId) {
         table.remove(routeId);
         verdicts.remove(routeId);
+        isInCall = true;
         repeater.withdraw(routeId);
+        isInCall = false;
     }
 
     @Override
     public void onResult(long tag, Result result) {
+        assertThat(isInCall).as("a result during a call").isFalse();
         Request request = pendingRequests.remove(tag);
         assertThat(request).as("a single result for tag %d", tag).isNotNull();
         maxLatencyMillis = Math.max(maxLatencyMillis, nowMillis - request.sentMillis);
@@ -111,6 +120,9 @@ class RepeaterTest implements FailoverListener {
                 sendRequest(lastAsn);
             }
             nowMillis++;
+            while (!tasks.isEmpty()) {
+                tasks.remove().run();
+            }
             hosts.forEach(SimulatedHost::runDueEvents);
             if (nowMillis % FailoverScheduler.TICK_MILLIS == 0) {
                 scheduler.advanceTick();

@@ -46,6 +46,7 @@ final class SimulatedHost implements Repeater.Host {
     private final int index;
     private final Supplier<Repeater> repeater;
     private final LongSupplier clock;
+    private final Queue<Runnable> ownResults = new ArrayDeque<>();
     private final Queue<Event> inbound = new ArrayDeque<>();
     private final Queue<Event> outbound = new ArrayDeque<>();
     private final Map<Integer, Request> pendingRequests = new LinkedHashMap<>();
@@ -75,7 +76,8 @@ final class SimulatedHost implements Repeater.Host {
                 withdraw(routeId);
             }
             Reason cause = state == HostState.DOWN ? Reason.UNREACHABLE : Reason.OVERLOADED;
-            repeater.get().handleResult(index, tag, Result.refuse(cause, "refused by the client"));
+            ownResults.add(
+                    () -> repeater.get().handleResult(index, tag, Result.refuse(cause, "refused by the client")));
             return;
         }
         Update update = new Update();
@@ -141,7 +143,14 @@ final class SimulatedHost implements Repeater.Host {
         });
     }
 
+    private void deliverOwnResults() {
+        for (int count = ownResults.size(); count > 0; count--) {
+            ownResults.remove().run();
+        }
+    }
+
     void runDueEvents() {
+        deliverOwnResults();
         long nowMillis = clock.getAsLong();
         for (Queue<Event> queue : List.of(inbound, outbound)) {
             while (!isPaused && !queue.isEmpty() && queue.element().dueMillis <= nowMillis) {
@@ -166,6 +175,7 @@ final class SimulatedHost implements Repeater.Host {
         boolean isLost = newState == HostState.DOWN && state != HostState.DOWN;
         state = newState;
         if (isLost) {
+            deliverOwnResults();
             inbound.clear();
             outbound.clear();
             watchedRoutes.clear();

@@ -129,6 +129,55 @@ public final class VerdictRules {
                 .toArray();
     }
 
+    /**
+     * Returns a bit for each end of {@code result} whose answer or public record denies that its subject is a provider. Only
+     * these can prove a leak. The indices are those of {@link #findBlockedEnds}, so ends that are 16 hops apart share a bit.
+     */
+    public static int findLeakEnds(Result result) {
+        int leakEnds = 0;
+        for (int end = 0; end < 2 * result.hopCount; end++) {
+            leakEnds |= extendsRamp(getMergedAnswer(result, end), true) ? 0 : 1 << end;
+        }
+        return leakEnds;
+    }
+
+    /**
+     * Returns whether {@code result} refutes an earlier leak of its path: no leak would be proven even if each missing answer
+     * were still the earlier one. Any other result without a proof only lacks information, whatever its reason.
+     *
+     * @param leakEnds {@link #findLeakEnds} of the result that proved the leak
+     */
+    public static boolean refutesLeak(Result result, Role role, int leakEnds) {
+        if (result.leakProven || result.verdict == Verdict.REFUSED || result.reason == Reason.STALE_LOG) {
+            return false;
+        }
+        if (result.rampCheck == Verdict.VALID) {
+            return true;
+        }
+        int hopCount = role == Role.OBSERVER ? result.hopCount : result.hopCount - 1;
+        boolean lacksLeakEnd = false;
+        boolean hasLeftUpRamp = false;
+        boolean hasValley = false;
+        // The receiver of a hop precedes its sender here, since a valley takes two hops.
+        for (int index = 0; index < 2 * hopCount; index++) {
+            int end = index ^ 1;
+            int answer = getMergedAnswer(result, end);
+            boolean isMissingLeakEnd = answer == NONE && (leakEnds >> end & 1) != 0;
+            boolean endsRamp = isMissingLeakEnd || !extendsRamp(answer, true);
+            lacksLeakEnd |= isMissingLeakEnd;
+            hasValley |= endsRamp && hasLeftUpRamp && end % 2 == 1;
+            hasLeftUpRamp |= endsRamp && end % 2 == 0;
+        }
+        boolean lacksOwnHop = role == Role.UNSPECIFIED && result.getHopType(hopCount) == HopType.UNPROVEN;
+        boolean isDownstream = !lacksOwnHop
+                && isStatedDownstream(role, role == Role.UNSPECIFIED ? getNeighborRelation(result) : Relation.NONE);
+        return !lacksLeakEnd || !(isDownstream ? hasValley : hasLeftUpRamp);
+    }
+
+    private static int getMergedAnswer(Result result, int end) {
+        return (result.hopCodes[end / 2] | result.getAspaCode(end / 2)) >> (end % 2 * RECEIVER_SHIFT) & 3;
+    }
+
     /** Returns the relation that the last hop of {@code result}, the one to the verifier, stands for. */
     public static Relation getNeighborRelation(Result result) {
         return switch (result.getHopType(result.hopCount - 1)) {

@@ -36,6 +36,50 @@ class VerdictRulesTest {
         assertThat(caseCount).isEqualTo(1 + 36 + 36 * 36 + 36 * 36 * 36 + 36 * 36 * 36 * 36);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void resultRefutesALeakUnlessTheEarlierAnswersOfItsMissingEndsProveOne(boolean isDownstream) {
+        Role role = isDownstream ? Role.PROVIDER : Role.CUSTOMER;
+        Answer[] choices = {NONE, PROVIDER, NOT_PROVIDER};
+        Answer[][] paths = new Answer[729][6];
+        for (int code = 0; code < paths.length; code++) {
+            for (int end = 0, rest = code; end < 6; end++, rest /= 3) {
+                paths[code][end] = choices[rest % 3];
+            }
+        }
+        int refutedCount = 0;
+        for (Answer[] earlier : paths) {
+            int leakEnds = VerdictRules.findLeakEnds(decideWithOwnHop(earlier, role));
+            for (Answer[] later : result.leakProven ? paths : new Answer[0][]) {
+                Answer[] completion = new Answer[later.length];
+                Arrays.setAll(
+                        completion, i -> later[i] != NONE ? later[i] : earlier[i] != NONE ? earlier[i] : PROVIDER);
+                boolean isRefuted = VerdictRules.refutesLeak(decideWithOwnHop(later, role), role, leakEnds);
+                if (isRefuted != isValleyFree(completion, 0, isDownstream, false)) {
+                    throw new AssertionError(Arrays.toString(later) + " after " + Arrays.toString(earlier));
+                }
+                refutedCount += isRefuted ? 1 : 0;
+            }
+        }
+        assertThat(refutedCount).isPositive();
+    }
+
+    private Result decideWithOwnHop(Answer[] answers, Role role) {
+        int hopCount = answers.length / 2;
+        boolean isDownstream = role == Role.PROVIDER;
+        result.reset(hopCount + 1);
+        for (int hop = 0; hop < hopCount; hop++) {
+            Answer sender = answers[2 * hop];
+            Answer receiver = answers[2 * hop + 1];
+            result.setHop(hop, VerdictRules.getHopType(sender, receiver), sender, 1, receiver, 1);
+        }
+        result.setHop(
+                hopCount, isDownstream ? HopType.DOWN : HopType.UP, NONE, 0, isDownstream ? PROVIDER : NOT_PROVIDER, 1);
+        VerdictRules.decidePath(
+                result, hopCount, isDownstream ? Relation.PROVIDER : Relation.CUSTOMER, role, Reason.TIMEOUT);
+        return result;
+    }
+
     @Test
     void publishedAsraRangeMarksAValleyFreePathInvalidAndOursDoesNot() {
         // AS1 (no record) -> its provider AS2 -> peer AS3 -> AS3's customer.

@@ -109,10 +109,14 @@ final class ServerSession extends SessionScheduler.Client {
         return (long) LONG.get(frames, start + Frames.HEADER_LENGTH + (frames[start] == Frames.ANNOUNCE ? 8 : 4));
     }
 
-    /** A withdrawal is not refused, since it costs no more than a refusal. */
+    /**
+     * A withdrawal is not refused, since it costs no more than a refusal. Nor is the announcement of a route with a leak: a
+     * refusal withdraws the route, and only the verifier can tell whether the announcement repeats the leak.
+     */
     private void refuseRequest(byte[] frames, int start, int end, int arrivalMillis) {
         int requestId = (int) INT.get(frames, start + Frames.HEADER_LENGTH + 4);
-        if (frames[start] == Frames.WITHDRAW) {
+        if (frames[start] == Frames.WITHDRAW
+                || (frames[start] == Frames.ANNOUNCE && getRoutes().hasLeak(readRouteId(frames, start)))) {
             beginRequest(frames, start, end, arrivalMillis);
         } else if (frames[start] == Frames.VERIFY) {
             getRequests().session.countRefusal(false);
@@ -322,6 +326,11 @@ final class ServerSession extends SessionScheduler.Client {
                 reportSuperseded(pending.removeRequest(localId), routeId);
                 getBatchSession(arrivalMillis).withdraw(localId);
             }
+        }
+
+        boolean hasLeak(long routeId) {
+            long localId = partitioner.toLocalId(routeId);
+            return pending.mayHaveSeen(localId) && session.hasLeak(localId);
         }
 
         private void reportSuperseded(long requestId, long routeId) {

@@ -31,6 +31,13 @@ final class ScriptedVerifier implements Verifier {
     volatile long requestNanos;
 
     volatile boolean hasSpareCapacity = true;
+
+    /** Whether each watched route counts as a leak. */
+    volatile boolean watchesLeaks;
+
+    /** The withdrawals of watched routes. */
+    final AtomicLong withdrawalCount = new AtomicLong();
+
     final AtomicLong refusalCount = new AtomicLong();
     private final AtomicLong clockNanos;
     private final int asn;
@@ -166,7 +173,12 @@ final class ScriptedVerifier implements Verifier {
 
         @Override
         public void withdraw(long routeId) {
-            routes.remove(routeId);
+            withdrawalCount.addAndGet(routes.remove(routeId) == null ? 0 : 1);
+        }
+
+        @Override
+        public boolean hasLeak(long routeId) {
+            return watchesLeaks && routes.containsKey(routeId);
         }
 
         @Override

@@ -241,19 +241,20 @@ class StreamClientTest implements StreamListener {
         int requestsPerMebibyte = 1024;
         Update update = Update.of(Role.PROVIDER, IntStream.range(1000, 1250).toArray());
         // The handshake cannot start before this task ends.
-        int acceptedCount = loop.submit(() -> {
-                    StreamSession session = createClient(StreamFixture.IDENTITY.getFingerprint(), LONG_TIMEOUT)
-                            .openSession(1, "secret-1", this);
-                    int tag = 0;
-                    while (events.isEmpty() && tag < 80 * requestsPerMebibyte) {
-                        session.verify(tag++, update, false);
-                    }
-                    return tag - 1;
-                })
-                .get();
+        int requestCount = 80 * requestsPerMebibyte;
+        loop.execute(() -> {
+            StreamSession session = createClient(StreamFixture.IDENTITY.getFingerprint(), LONG_TIMEOUT)
+                    .openSession(1, "secret-1", this);
+            IntStream.range(0, requestCount).forEach(tag -> session.verify(tag, update, false));
+        });
 
+        Event firstRefusal = events.poll(60, TimeUnit.SECONDS);
+        assertThat(firstRefusal.result().reason).isEqualTo(Reason.OVERLOADED);
+        int acceptedCount = (int) firstRefusal.id();
         assertThat(acceptedCount).isBetween(62 * requestsPerMebibyte, 66 * requestsPerMebibyte);
-        assertThat(takeEvent("result", acceptedCount).reason).isEqualTo(Reason.OVERLOADED);
+        for (int tag = acceptedCount + 1; tag < requestCount; tag++) {
+            assertThat(takeEvent("result", tag).reason).isEqualTo(Reason.OVERLOADED);
+        }
         for (int count = 0; count < acceptedCount; count++) {
             assertThat(events.poll(60, TimeUnit.SECONDS).result().verdict).isEqualTo(Verdict.VALID);
         }

@@ -13,6 +13,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.IntConsumer;
+import java.util.stream.IntStream;
 import org.hopproof.core.path.Role;
 import org.hopproof.core.path.Update;
 import org.hopproof.core.verdict.Reason;
@@ -54,7 +56,7 @@ class StreamOverloadTest implements StreamListener {
 
     @Override
     public void onVerdictChange(long routeId, Result result) {
-        errorCount.addAndGet(answeredTags.get(routeId) == result.asns[0] ? 0 : 1);
+        errorCount.addAndGet(answeredTags.getOrDefault(routeId, 0L) == result.asns[0] ? 0 : 1);
         verifiedAsns.put(routeId, result.asns[0]);
     }
 
@@ -126,6 +128,39 @@ class StreamOverloadTest implements StreamListener {
             waitUntil(() -> fixture.server.refusedRouteBudget.getTotalBytes() == 0);
             assertThat(errorCount.get()).isZero();
             assertThat(verifier.invalidateRoutes(0)).as("watched routes").isEqualTo(expectedAsns.size());
+        }
+    }
+
+    @Test
+    void overloadWithdrawsNoLeakThatIsAnnouncedAgain() throws Exception {
+        int leakCount = 5_000;
+        try (var transport = createTransport();
+                var fixture = new StreamFixture(StreamLimits.DEFAULT, transport)) {
+            ScriptedVerifier verifier = fixture.verifiers.get(0);
+            verifier.watchesLeaks = true;
+            EventLoop loop = transport.getNextEventLoop();
+            StreamSession session = loop.submit(
+                            () -> createClient(fixture, transport, loop).openSession(1, "secret-1", this))
+                    .get();
+            IntConsumer announceTable = routeCount -> IntStream.range(0, routeCount)
+                    .forEach(routeId -> session.announce(0, routeId, Update.of(Role.PROVIDER, FIRST_ASN)));
+            loop.execute(() -> announceTable.accept(leakCount));
+            waitUntil(() -> resultCount.get() == leakCount && verifier.invalidateRoutes(0) == leakCount);
+
+            verifier.requestNanos = TimeUnit.MILLISECONDS.toNanos(20);
+            verifier.hasSpareCapacity = false;
+            CompletableFuture<Void> arrived = new CompletableFuture<>();
+            fixture.transport.getEventLoops().forEach(verifierLoop -> verifierLoop.execute(arrived::join));
+            loop.execute(() -> announceTable.accept(REQUEST_COUNT));
+            try {
+                waitUntil(() -> fixture.server.bufferBudget.getTotalBytes() > MIN_FRAME_BYTES * REQUEST_COUNT);
+            } finally {
+                arrived.complete(null);
+            }
+
+            waitUntil(() -> resultCount.get() == leakCount + REQUEST_COUNT);
+            assertThat(refusedCount.get()).isPositive();
+            assertThat(verifier.withdrawalCount.get()).isZero();
         }
     }
 

@@ -5,8 +5,8 @@ import org.hopproof.core.path.Role;
 import org.hopproof.core.verdict.Result;
 import org.hopproof.core.verdict.VerdictRules;
 
-/** What a watched path keeps of a result with a proven leak. */
-record LeakSummary(int citationHash, int leakHopHash, int citedEnds) {
+/** What a watched path keeps of a result with a proven leak. {@code leakEnds} is from {@link VerdictRules#findLeakEnds}. */
+record LeakSummary(int citationHash, int leakHopHash, int citedEnds, int leakEnds) {
     /** Hashes all that a report of the leak shows of its hops: their types, answers, public records and epochs. */
     static int hashCitations(Result result) {
         long hash = 0;

@@ -41,7 +41,7 @@ public final class PolicyPreview extends PathScan {
                 route != WatchedPaths.NO_ROUTE;
                 route = table.routes.getNext(route)) {
             int code = table.routes.getResultCode(route);
-            if (code != ResultCodes.AWAITING && ResultCodes.getVerdict(code) != result.verdict) {
+            if (!ResultCodes.isAwaiting(code) && ResultCodes.getVerdict(code) != result.verdict) {
                 listener.onChange(loadRoute(route), ResultCodes.getVerdict(code), result.verdict);
             }
         }

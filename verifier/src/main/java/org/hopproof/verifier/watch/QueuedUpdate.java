@@ -33,9 +33,6 @@ final class QueuedUpdate {
 
     long arrivalMillis;
 
-    /** Whether the log was stale at the arrival. The update is then the last of its queue. */
-    boolean hasStaleLog;
-
     /** Before the update is applied, a hint for prefetches. Afterwards, the route's path. */
     int pathId;
 

@@ -9,7 +9,7 @@ import org.hopproof.core.verdict.Verdict;
  * leak has the flag of a proven one, and the reason {@link Reason#STALE_LOG}.
  */
 final class ResultCodes {
-    /** The code of a route that has not had its first result: a reason that does not exist. */
+    /** The code of a route that has not had its first result: a reason that does not exist. See {@link #isAwaiting}. */
     static final int AWAITING = 15;
 
     /** Added to a route's code, outside its byte: it had a leak, and no result since has had the answers to refute it. */
@@ -27,6 +27,21 @@ final class ResultCodes {
                 | (result.leakProven || result.leakHeld ? LEAK : 0)
                 | result.verdict.ordinal() << 4
                 | result.reason.ordinal();
+    }
+
+    /** A route that repeats a leak or a lapse has it while it awaits its first result. */
+    static boolean isAwaiting(int code) {
+        return (code & REASON_MASK) == AWAITING;
+    }
+
+    /** Returns the code of a route that repeats the path of one with {@code code}. */
+    static int encodeRepetition(int code) {
+        return AWAITING | (code & (LEAK | LAPSED));
+    }
+
+    /** Returns whether the route has had a leak that nothing has refuted since. */
+    static boolean isLeakOrLapse(int code) {
+        return (code & (LEAK | LAPSED)) != 0;
     }
 
     /** Returns whether the leak is proven or held. */

@@ -4,6 +4,7 @@ import static org.hopproof.verifier.watch.WatchedPaths.DECIDED;
 import static org.hopproof.verifier.watch.WatchedPaths.DEFERRED;
 import static org.hopproof.verifier.watch.WatchedPaths.EVALUATING;
 import static org.hopproof.verifier.watch.WatchedPaths.HAS_LAPSE;
+import static org.hopproof.verifier.watch.WatchedPaths.HAS_REPEATED_LEAK;
 import static org.hopproof.verifier.watch.WatchedPaths.MIXED;
 import static org.hopproof.verifier.watch.WatchedPaths.NO_ROUTE;
 import static org.hopproof.verifier.watch.WatchedPaths.REPORT_DUE;
@@ -14,7 +15,6 @@ import it.unimi.dsi.fastutil.longs.LongSet;
 import it.unimi.dsi.fastutil.longs.LongSets;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.hopproof.core.path.Update;
@@ -22,6 +22,7 @@ import org.hopproof.core.verdict.HopType;
 import org.hopproof.core.verdict.Reason;
 import org.hopproof.core.verdict.Result;
 import org.hopproof.core.verdict.Verdict;
+import org.hopproof.core.verdict.VerdictRules;
 import org.hopproof.verifier.evaluation.Evaluation;
 import org.hopproof.verifier.evaluation.OwnPolicy;
 import org.hopproof.verifier.evaluation.PathSource;
@@ -181,24 +182,62 @@ public final class RouteTable extends PathSource {
     }
 
     private void announceRoute(QueuedUpdate update) {
-        int pathId = update.pathId;
-        if (pathId == WatchedPaths.NO_PATH) {
+        int repeatedRoute = leakCount + lapsedCount == 0 ? NO_ROUTE : findRepeatedLeak(update);
+        if (repeatedRoute != NO_ROUTE) {
+            repeatLeak(update, repeatedRoute);
+        } else if (update.pathId == WatchedPaths.NO_PATH) {
             withdrawRoute(update.routeId);
             listener.onRouteResult(update.routeId, TABLE_FULL, true);
             return;
+        } else {
+            int oldSize = routes.getSize();
+            endLeak(update.routeId, routes.putRoute(update.routeId, update.pathId, update.attributes));
+            int addedCount = routes.getSize() - oldSize;
+            watcher.watchedRouteCount += addedCount;
+            watcher.knownKeyCount += 1 - addedCount;
         }
-        if (update.hasStaleLog && repeatHeldResult(update, pathId)) {
-            return;
-        }
-        int oldSize = routes.getSize();
-        endLeak(update.routeId, routes.putRoute(update.routeId, pathId, update.attributes));
-        int addedCount = routes.getSize() - oldSize;
-        watcher.watchedRouteCount += addedCount;
-        watcher.knownKeyCount += 1 - addedCount;
+        int pathId = update.pathId;
         if (paths.hasReusableResult(pathId, getViewVersion())) {
             update.routeWithResult = paths.getFirstRoute(pathId);
         } else if (!paths.hasFlag(pathId, EVALUATING)) {
             submitPath(pathId, update.arrivalMillis, Evaluation.FOREGROUND);
+        }
+    }
+
+    /** Returns whether the route {@code routeId} has a leak that is proven, held or lapsed. */
+    public boolean hasLeak(long routeId) {
+        return leakCount + lapsedCount > 0 && findRouteWithLeak(routeId) != NO_ROUTE;
+    }
+
+    private int findRouteWithLeak(long routeId) {
+        int route = routes.findRoute(routeId);
+        return route != NO_ROUTE && ResultCodes.isLeakOrLapse(routes.getResultCode(route)) ? route : NO_ROUTE;
+    }
+
+    /** Returns the route of {@code update} if it has a leak or a lapse, and the update keeps its prefix, role and ASNs. */
+    private int findRepeatedLeak(QueuedUpdate update) {
+        int route = findRouteWithLeak(update.routeId);
+        return route != NO_ROUTE
+                        && !update.hasTemplate
+                        && paths.matchesPath(routes.getPathId(route), update.path)
+                        && routes.hasPrefix(route, update.attributes, watcher.leakedRoute)
+                ? route
+                : NO_ROUTE;
+    }
+
+    /** Gives {@code route} the tokens of {@code update}, unless they exceed a limit. It keeps its leak, hold or lapse. */
+    private void repeatLeak(QueuedUpdate update, int route) {
+        int oldPathId = routes.getPathId(route);
+        int pathId = update.pathId == WatchedPaths.NO_PATH ? oldPathId : update.pathId;
+        update.pathId = pathId;
+        if (pathId != oldPathId && !ResultCodes.isLeak(paths.getResultCode(pathId))) {
+            paths.setLeak(pathId, paths.getLeak(oldPathId));
+        }
+        int oldCode = routes.putRoute(update.routeId, pathId, update.attributes);
+        routes.setResultCode(route, ResultCodes.encodeRepetition(oldCode));
+        watcher.knownKeyCount++;
+        if (!paths.hasReusableResult(pathId, getViewVersion())) {
+            paths.setFlags(pathId, ResultCodes.isLeak(oldCode) ? HAS_REPEATED_LEAK : HAS_LAPSE, true);
         }
     }
 
@@ -212,7 +251,7 @@ public final class RouteTable extends PathSource {
             // A later update may also have given the route's record and the path's id to others.
             if (route == NO_ROUTE
                     || routes.getPathId(route) != pathId
-                    || routes.getResultCode(route) != ResultCodes.AWAITING
+                    || !ResultCodes.isAwaiting(routes.getResultCode(route))
                     || paths.hasFlag(pathId, EVALUATING)) {
                 continue;
             }
@@ -223,9 +262,10 @@ public final class RouteTable extends PathSource {
                 result.leakProven = ResultCodes.isLeak(resultCode);
                 loadedPathId = pathId;
             }
+            int oldCode = routes.getResultCode(route);
             routes.setResultCode(route, resultCode);
-            if (result.leakProven) {
-                startLeak(route, result, true);
+            if (result.leakProven || ResultCodes.isLeakOrLapse(oldCode)) {
+                updateLeak(route, oldCode, result);
             }
             listener.onRouteResult(routes.getRouteId(route), result, true);
         }
@@ -234,20 +274,6 @@ public final class RouteTable extends PathSource {
     /** Follows the withdrawal of {@code routeId}. */
     public void refuseMalformedRoute(long routeId, Update update, String error) {
         listener.onRouteResult(routeId, reportMalformedRoute(routeId, update, error), true);
-    }
-
-    /** An announcement that only repeats a leak keeps its hold. Returns false for any other. */
-    private boolean repeatHeldResult(QueuedUpdate update, int pathId) {
-        if (!holdWindow.isOpen()
-                || routes.findLeakedPath(update.routeId) != pathId
-                || !routes.hasPrefix(update.routeId, update.attributes)) {
-            return false;
-        }
-        paths.loadPath(pathId, watcher.pipeline.getScratchPath());
-        Result result = Objects.requireNonNull(watcher.pipeline.readScratchPath(this));
-        result.leakHeld = true;
-        listener.onRouteResult(update.routeId, result, true);
-        return true;
     }
 
     /** Ends the holds of the present outage. Completes with their number, once the routes have been told. */
@@ -400,7 +426,7 @@ public final class RouteTable extends PathSource {
     private void replaceResult(Evaluation evaluation, Result result) {
         int pathId = evaluation.getPathId();
         boolean isHeld = result.reason == Reason.STALE_LOG
-                && ResultCodes.isLeak(paths.getResultCode(pathId))
+                && (ResultCodes.isLeak(paths.getResultCode(pathId)) || paths.hasFlag(pathId, HAS_REPEATED_LEAK))
                 && holdWindow.isOpen();
         result.leakHeld = isHeld;
         int resultCode = ResultCodes.encodeResult(result);
@@ -414,11 +440,12 @@ public final class RouteTable extends PathSource {
         // The routes that await their first result are the newest, and so come first.
         for (int route = paths.getFirstRoute(pathId); route != NO_ROUTE; route = routes.getNext(route)) {
             int oldCode = routes.getResultCode(route);
-            if (oldCode != ResultCodes.AWAITING && change == Change.NONE) {
+            boolean isFirstResult = ResultCodes.isAwaiting(oldCode);
+            if (!isFirstResult && change == Change.NONE) {
                 break;
             }
             boolean isRequested = !requestedRouteIds.isEmpty() && requestedRouteIds.remove(routes.getRouteId(route));
-            if (oldCode != ResultCodes.AWAITING && change == Change.REQUESTED_REPORTS && !isRequested) {
+            if (!isFirstResult && change == Change.REQUESTED_REPORTS && !isRequested) {
                 continue;
             }
             if (keepsOldResult) {
@@ -428,26 +455,26 @@ public final class RouteTable extends PathSource {
             result.leakHeld = isHeld && ResultCodes.isLeak(oldCode);
             int routeCode = isHeld ? ResultCodes.encodeResult(result) : resultCode;
             routes.setResultCode(route, routeCode);
-            if (result.leakProven || ResultCodes.isLeak(oldCode) || ResultCodes.isLapsed(oldCode)) {
-                updateLeak(route, oldCode, evaluation, result);
+            if (result.leakProven || ResultCodes.isLeakOrLapse(oldCode)) {
+                updateLeak(route, oldCode, result);
             }
             if ((oldCode & ~ResultCodes.LAPSED) != routeCode || change == Change.LEAK_HOPS) {
-                listener.onRouteResult(routes.getRouteId(route), result, oldCode == ResultCodes.AWAITING);
+                listener.onRouteResult(routes.getRouteId(route), result, isFirstResult);
             }
         }
     }
 
     /** Reports what {@code result} means for the leak that a route has, or had with {@code oldCode}. */
-    private void updateLeak(int route, int oldCode, Evaluation evaluation, Result result) {
+    private void updateLeak(int route, int oldCode, Result result) {
         long routeId = routes.getRouteId(route);
         if (result.leakProven) {
             lapsedCount -= ResultCodes.isLapsed(oldCode) ? 1 : 0;
             startLeak(route, result, !ResultCodes.isLeak(oldCode));
         } else if (result.leakHeld) {
             listener.onLeakHold(routeId);
-        } else if (lacksAnswersOfLeak(evaluation, result)) {
+        } else if (!refutesLeak(result, routes.getPathId(route))) {
             routes.setResultCode(route, routes.getResultCode(route) | ResultCodes.LAPSED);
-            paths.setFlags(evaluation.getPathId(), HAS_LAPSE, true);
+            paths.setFlags(routes.getPathId(route), HAS_LAPSE, true);
             if (ResultCodes.isLeak(oldCode)) {
                 leakCount--;
                 lapsedCount++;
@@ -458,18 +485,14 @@ public final class RouteTable extends PathSource {
         }
     }
 
-    private boolean lacksAnswersOfLeak(Evaluation evaluation, Result result) {
-        if (result.reason == Reason.STALE_LOG || result.verdict == Verdict.REFUSED) {
-            return true;
-        }
-        return (evaluation.isRetryable || result.reason == Reason.BUDGET_EXCEEDED)
-                && !refutesLeak(result, evaluation.getPathId());
+    private boolean refutesLeak(Result result, int pathId) {
+        return VerdictRules.refutesLeak(
+                result, paths.getRole(pathId), paths.getLeak(pathId).leakEnds());
     }
 
-    /** Returns whether {@code result}, which proves no leak, contradicts or has renewed the answers of the path's last one. */
-    private boolean refutesLeak(Result result, int pathId) {
-        return result.rampCheck == Verdict.VALID
-                || (paths.getLeak(pathId).citedEnds() & ~LeakSummary.findCitedEnds(result)) == 0;
+    /** Returns whether {@code result} cites every end that the path's last leak did. */
+    private boolean renewsCitations(Result result, int pathId) {
+        return (paths.getLeak(pathId).citedEnds() & ~LeakSummary.findCitedEnds(result)) == 0;
     }
 
     /** Makes {@code result} that of all of the path's routes, and returns how it may differ from what they were told. */
@@ -478,7 +501,7 @@ public final class RouteTable extends PathSource {
         boolean isMixed = paths.hasFlag(pathId, MIXED);
         boolean isReportDue = paths.hasFlag(pathId, REPORT_DUE);
         boolean hadLapse = paths.hasFlag(pathId, HAS_LAPSE);
-        boolean keepsLapse = hadLapse && !result.leakProven && lacksAnswersOfLeak(evaluation, result);
+        boolean keepsLapse = hadLapse && !result.leakProven && !refutesLeak(result, pathId);
         boolean isSameCode = resultCode == paths.getResultCode(pathId) && !isMixed && hadLapse == keepsLapse;
         paths.setResult(pathId, resultCode, findPeeringHop(result, paths.getLength(pathId) - 1));
         paths.setFlags(pathId, DECIDED, result.verdict == Verdict.VALID || result.leakProven);
@@ -497,7 +520,13 @@ public final class RouteTable extends PathSource {
         }
         int leakHopHash = LeakSummary.hashLeakHops(result, paths.getRole(pathId));
         boolean hasSameLeakHops = leakHopHash == paths.getLeak(pathId).leakHopHash() && !isMixed;
-        paths.setLeak(pathId, new LeakSummary(citationHash, leakHopHash, LeakSummary.findCitedEnds(result)));
+        paths.setLeak(
+                pathId,
+                new LeakSummary(
+                        citationHash,
+                        leakHopHash,
+                        LeakSummary.findCitedEnds(result),
+                        VerdictRules.findLeakEnds(result)));
         return hasSameLeakHops ? Change.DETAILS : Change.LEAK_HOPS;
     }
 
@@ -548,7 +577,7 @@ public final class RouteTable extends PathSource {
             return false;
         }
         boolean hadLeak = ResultCodes.isLeak(paths.getResultCode(pathId));
-        if (hadLeak ? refutesLeak(result, pathId) : result.leakProven) {
+        if (hadLeak ? refutesLeak(result, pathId) || renewsCitations(result, pathId) : result.leakProven) {
             return false;
         }
         paths.startExpiry(pathId, refresher.getExpiryMillis());

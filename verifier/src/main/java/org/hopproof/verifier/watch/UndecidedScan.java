@@ -26,7 +26,7 @@ public final class UndecidedScan extends PathScan {
             return false;
         }
         int code = table.routes.getResultCode(route);
-        return code == ResultCodes.AWAITING || !ResultCodes.getVerdict(code).isDecided();
+        return ResultCodes.isAwaiting(code) || !ResultCodes.getVerdict(code).isDecided();
     }
 
     @Override

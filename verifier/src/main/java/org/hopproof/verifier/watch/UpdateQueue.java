@@ -67,7 +67,6 @@ public final class UpdateQueue {
         entry.isWithdrawal = false;
         entry.hasTemplate = false;
         entry.arrivalMillis = arrivalMillis;
-        entry.hasStaleLog = !watcher.log.isUsable();
         entry.attributes.copyPrefix(update);
         entry.repeatsPath = lastAnnouncement >= 0
                 && isLastTable(table)
@@ -78,8 +77,8 @@ public final class UpdateQueue {
             lastAnnouncement = size;
         }
         addEntry(table);
-        // A refusal at a limit is reported during the call, and so is the repetition of a held leak.
-        if (size == CAPACITY || isMemoryExhausted || table.isNearlyFull() || entry.hasStaleLog) {
+        // A refusal at a limit is reported during the call.
+        if (size == CAPACITY || isMemoryExhausted || table.isNearlyFull()) {
             runUpdates();
         }
         return null;
@@ -91,7 +90,6 @@ public final class UpdateQueue {
         entry.routeId = routeId;
         entry.isWithdrawal = false;
         entry.arrivalMillis = arrivalMillis;
-        entry.hasStaleLog = !watcher.log.isUsable();
         entry.repeatsPath = isLastTable(table)
                 && updates[size - 1].hasTemplate
                 && updates[size - 1].templateRouteId == templateRouteId;
@@ -99,7 +97,7 @@ public final class UpdateQueue {
         entry.templateRouteId = templateRouteId;
         lastAnnouncement = -1;
         addEntry(table);
-        if (size == CAPACITY || entry.hasStaleLog) {
+        if (size == CAPACITY) {
             runUpdates();
         }
     }

@@ -47,6 +47,9 @@ final class WatchedPaths extends PathStore {
     /** Some route may have {@link ResultCodes#LAPSED}. */
     static final int HAS_LAPSE = 8192;
 
+    /** A route that awaits its first result repeats a leak, possibly of a path with other tokens. */
+    static final int HAS_REPEATED_LEAK = 1 << 14;
+
     /** The record has the citations of a Valid or Invalid result, and in place of the expiry the version of their view. */
     private static final int HAS_CITATIONS = 1 << 15;
 
@@ -65,7 +68,7 @@ final class WatchedPaths extends PathStore {
     private static final int EXPIRY = 2;
     private static final int ROUTE_COUNT = 3;
 
-    private static final LeakSummary NO_LEAK = new LeakSummary(0, 0, 0);
+    private static final LeakSummary NO_LEAK = new LeakSummary(0, 0, 0, 0);
     private static final int BYTES_PER_LEAK = 64;
 
     private final SharedTokens sharedTokens;
@@ -295,7 +298,7 @@ final class WatchedPaths extends PathStore {
                 && readField(id, EXPIRY) == viewVersion;
     }
 
-    /** Has a meaning only while the last result has a proven leak. */
+    /** Has a meaning only while a route of the path has a leak or a lapse. */
     LeakSummary getLeak(int id) {
         return leaks.getOrDefault(getKey(id), NO_LEAK);
     }

@@ -234,13 +234,12 @@ final class WatchedRoutes {
         write(route, STATE, (read(route, STATE) & ~CODE_MASK) | resultCode);
     }
 
-    /** Returns whether the watched route {@code routeId} has the prefix of {@code update}. An id's prefix in a source is fixed. */
-    boolean hasPrefix(long routeId, Update update) {
+    /** Returns whether {@code route} has the prefix of {@code update}. It overwrites {@code stored}. An id's prefix in a source is fixed. */
+    boolean hasPrefix(int route, Update update, Update stored) {
         if (prefixSource != null) {
             return true;
         }
-        Update stored = new Update();
-        loadPrefix(findRoute(routeId), stored);
+        loadPrefix(route, stored);
         return stored.ipVersion == update.ipVersion
                 && stored.prefixLength == update.prefixLength
                 && stored.prefixHigh == update.prefixHigh
@@ -350,7 +349,7 @@ final class WatchedRoutes {
     }
 
     private void countVerdict(int resultCode, int routeCount) {
-        if (resultCode != ResultCodes.AWAITING) {
+        if (!ResultCodes.isAwaiting(resultCode)) {
             int index = ResultCodes.getVerdictOrdinal(resultCode);
             verdictCounts[index] += routeCount;
             totalVerdictCounts[index] += routeCount;

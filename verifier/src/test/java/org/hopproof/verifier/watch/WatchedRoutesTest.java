@@ -40,7 +40,7 @@ class WatchedRoutesTest {
                 assertThat(routes.getFreeBytes()).isZero();
                 long[] expectedCounts = new long[verdictCounts.length];
                 expected.values().stream()
-                        .filter(route -> route.resultCode() != ResultCodes.AWAITING)
+                        .filter(route -> !ResultCodes.isAwaiting(route.resultCode()))
                         .forEach(route -> expectedCounts[ResultCodes.getVerdictOrdinal(route.resultCode())]++);
                 assertThat(verdictCounts).isEqualTo(expectedCounts);
                 assertThat(routes.getSize()).isEqualTo(expected.size());
