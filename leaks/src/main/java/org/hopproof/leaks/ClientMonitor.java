@@ -30,13 +30,36 @@ interface ClientMonitor {
     /** {@code clientKey} is from {@link #getClientKey}. */
     Visibility getVisibility(int asn, String clientKey);
 
+    /** Returns whether a visible client may send a leak over {@code link} that is unproven only because a member has not answered. */
+    default boolean mayHaveUnansweredRoute(Incident.Link link, String clientKey) {
+        return false;
+    }
+
     /** Returns what identifies a client across its sessions: its name, without the port of a stream client. */
     static String getClientKey(String clientName) {
         return clientName.startsWith("stream ") ? clientName.replaceFirst(":\\d+$", "") : clientName;
     }
 
     /** Returns a monitor for one round of checks. It reads the routers' statuses at most once, since thousands take 40 ms. */
-    static ClientMonitor create(Host host, Supplier<List<RouterStatus>> routerStatuses) {
+    static ClientMonitor create(
+            Host host, Supplier<List<RouterStatus>> routerStatuses, UnansweredLinks unansweredLinks) {
+        unansweredLinks.beginRound();
+        ClientMonitor sessions = createSessionMonitor(host, routerStatuses);
+        return new ClientMonitor() {
+            @Override
+            public Visibility getVisibility(int asn, String clientKey) {
+                return sessions.getVisibility(asn, clientKey);
+            }
+
+            @Override
+            public boolean mayHaveUnansweredRoute(Incident.Link link, String clientKey) {
+                return host.findNode(link.verifier()) != null
+                        && unansweredLinks.mayHaveUnansweredRoute(link, clientKey);
+            }
+        };
+    }
+
+    private static ClientMonitor createSessionMonitor(Host host, Supplier<List<RouterStatus>> routerStatuses) {
         Map<Map.Entry<Long, String>, List<RouterStatus>> routersByKey = new HashMap<>();
         return (asn, clientKey) -> {
             if (routersByKey.isEmpty()) {
@@ -49,7 +72,7 @@ interface ClientMonitor {
                 }
             }
             List<RouterStatus> routers = routersByKey.getOrDefault(Map.entry(Asn.toLong(asn), clientKey), List.of());
-            if (routers.isEmpty() && !clientKey.equals(ALL_ROUTERS) && !isWatching(host, asn, clientKey)) {
+            if (routers.isEmpty() && !clientKey.equals(ALL_ROUTERS) && !isConnected(host, asn, clientKey)) {
                 return Visibility.DEPARTED;
             }
             boolean canVerify = host.isConnected() && host.getMirror().getView().isUsable(host.getClock());
@@ -59,10 +82,10 @@ interface ClientMonitor {
         };
     }
 
-    private static boolean isWatching(Host host, int asn, String clientKey) {
+    private static boolean isConnected(Host host, int asn, String clientKey) {
         Node node = host.findNode(asn);
         return node != null
-                && node.getWatchedTable().listWatchingClients().stream()
+                && node.getWatchedTable().listConnectedClients().stream()
                         .anyMatch(name -> getClientKey(name).equals(clientKey));
     }
 }

@@ -6,13 +6,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.hopproof.leaks.ClientMonitor.Visibility;
 
 /**
  * The routers and stream clients that may have routes of one incident. A client is present while the node watches such a
- * route, proven or not. It is lost once its session has ended with one, until it reports one again or has been visible for
- * long enough to have sent its table. Confined to the tracker's thread.
+ * route, proven or not. It is lost once its session has ended with one, until it reports one again, or has been visible for
+ * long enough to have sent its table and no route over the link lacks an answer. Confined to the tracker's thread.
  */
 final class IncidentClients {
     /** How long the node waits for a client that may never return. */
@@ -45,17 +46,25 @@ final class IncidentClients {
         lostClients.put(clientKey, new Observation(Visibility.INTERRUPTED, nowNanos));
     }
 
-    /** Drops the lost clients that have been visible for {@code tableNanos}, or have timed out. Returns whether there were any. */
-    boolean resolveLostClients(Function<String, Visibility> monitor, long nowNanos, long tableNanos) {
+    /**
+     * Drops the lost clients that have timed out, or have been visible for {@code tableNanos} and fail {@code mayHaveRoute}.
+     * Returns whether there were any.
+     */
+    boolean resolveLostClients(
+            Function<String, Visibility> monitor, Predicate<String> mayHaveRoute, long nowNanos, long tableNanos) {
         lostClients.replaceAll((clientKey, last) -> {
             Visibility visibility = monitor.apply(clientKey);
             return visibility == last.visibility() ? last : new Observation(visibility, nowNanos);
         });
-        return lostClients.values().removeIf(last -> {
+        return lostClients.entrySet().removeIf(client -> {
+            Observation last = client.getValue();
             long ageNanos = nowNanos - last.sinceNanos();
             boolean isTimeout = last.visibility() == Visibility.DEPARTED && ageNanos >= DEPARTURE_TIMEOUT_NANOS;
             hasTimedOut |= isTimeout && routeCountsByKey.isEmpty();
-            return isTimeout || (last.visibility() == Visibility.VISIBLE && ageNanos >= tableNanos);
+            return isTimeout
+                    || (last.visibility() == Visibility.VISIBLE
+                            && ageNanos >= tableNanos
+                            && !mayHaveRoute.test(client.getKey()));
         });
     }
 

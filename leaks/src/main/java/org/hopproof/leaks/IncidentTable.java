@@ -18,6 +18,7 @@ import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.BinaryOperator;
 import org.hopproof.core.path.Update;
 import org.hopproof.leaks.Notification.Event;
 import org.hopproof.net.Clock;
@@ -86,9 +87,26 @@ final class IncidentTable {
                 newNotifications.add(new Notification(incident, Event.INCIDENT_ENDED));
             }
         }
+        sortRestoredNotifications();
+    }
+
+    /**
+     * Sorts {@link #newNotifications}, which are in order of id, by their estimated times. Those of one link keep their order,
+     * since an incident is closed before the next one of its link starts.
+     */
+    private void sortRestoredNotifications() {
+        Map<Incident.Link, Instant> laterTimes = new HashMap<>();
+        Map<Notification, Instant> times = new HashMap<>();
+        for (int index = newNotifications.size() - 1; index >= 0; index--) {
+            Notification notification = newNotifications.get(index);
+            Instant time = notification.computeTime(Duration.ofNanos(holdDownNanos));
+            times.put(
+                    notification,
+                    laterTimes.merge(
+                            notification.incident().link, time, BinaryOperator.minBy(Comparator.naturalOrder())));
+        }
         // The sort is stable, so equal times stay in order of id.
-        newNotifications.sort(
-                Comparator.comparing(notification -> notification.computeTime(Duration.ofNanos(holdDownNanos))));
+        newNotifications.sort(Comparator.comparing(times::get));
     }
 
     private void addIncident(Incident incident) {
@@ -176,6 +194,7 @@ final class IncidentTable {
             int asn = incident.link.verifier();
             if (incident.clients.resolveLostClients(
                     key -> visibilities.computeIfAbsent(Map.entry(asn, key), unused -> monitor.getVisibility(asn, key)),
+                    key -> monitor.mayHaveUnansweredRoute(incident.link, key),
                     nowNanos,
                     TABLE_HOLD_DOWN_FACTOR * holdDownNanos)) {
                 changedIncidents.add(incident);

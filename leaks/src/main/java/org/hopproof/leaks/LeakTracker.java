@@ -119,6 +119,8 @@ public final class LeakTracker implements AutoCloseable {
     public static LeakTracker start(
             LeakSettings settings, Host host, Path dataDirectory, Supplier<List<RouterStatus>> routers) {
         List<Integer> asns = host.getNodes().stream().map(Node::getAsn).toList();
+        UnansweredLinks unansweredLinks = new UnansweredLinks(
+                asn -> Objects.requireNonNull(host.findNode(asn)).getWatchedTable());
         LeakTracker tracker = new LeakTracker(
                 settings,
                 asns,
@@ -128,7 +130,7 @@ public final class LeakTracker implements AutoCloseable {
                 (asn, sessionId, routeIds) -> Objects.requireNonNull(host.findNode(asn))
                         .getWatchedTable()
                         .repeatLeakReports(sessionId, routeIds),
-                () -> ClientMonitor.create(host, routers));
+                () -> ClientMonitor.create(host, routers, unansweredLinks));
         // A stream client can request a route's evidence when it gets the result. A BGP or BMP router cannot.
         tracker.evidenceSources =
                 incident -> incident.clients.listKeys().stream().anyMatch(RouterStatus::isRouterSession)

@@ -23,7 +23,7 @@ record Notification(
         this(incident, event, null);
     }
 
-    /** Returns when a start or an end became due. The history does not store that: an end is due after the hold-down. */
+    /** Estimates when a start or an end became due, which the history does not store. An end is due at most a hold-down late. */
     Instant computeTime(Duration holdDown) {
         Instant start = incident.getStart();
         Instant end = incident.getEnd();

@@ -72,6 +72,7 @@ class LeakTrackerTest {
     private final HeapBudget heap = new HeapBudget(1L << 40);
     private final AtomicInteger monitorCallCount = new AtomicInteger();
     private volatile Visibility visibility = Visibility.INTERRUPTED;
+    private volatile boolean hasUnansweredRoute;
     private HttpServer receiver;
     private LeakTracker tracker;
     private WatchedTable.Listener listener;
@@ -118,9 +119,17 @@ class LeakTrackerTest {
                 clock,
                 limits,
                 (asn, sessionId, routeIds) -> LongStream.of(routeIds).forEach(requestedRouteIds::add),
-                () -> (asn, clientKey) -> {
-                    monitorCallCount.incrementAndGet();
-                    return visibility;
+                () -> new ClientMonitor() {
+                    @Override
+                    public Visibility getVisibility(int asn, String clientKey) {
+                        monitorCallCount.incrementAndGet();
+                        return visibility;
+                    }
+
+                    @Override
+                    public boolean mayHaveUnansweredRoute(Incident.Link link, String clientKey) {
+                        return hasUnansweredRoute;
+                    }
                 });
         listener = tracker.createListener(VERIFIER);
     }
@@ -352,6 +361,48 @@ class LeakTrackerTest {
         nowSeconds.incrementAndGet();
         awaitEvents("incident_started 1", "incident_updated 1", "incident_ended 1");
         assertThat(tracker.getCounts(VERIFIER)).isEqualTo(LeakCounts.NONE);
+    }
+
+    @Test
+    void incidentOfAReturnedRouterStaysUnknownWhileARouteOverItsLinkLacksAnAnswer() throws Exception {
+        hasUnansweredRoute = true;
+        startTracker(false, Long.MAX_VALUE);
+        listener.onLeakStart(createLeak(1, 0, formatPrefix(0), 20, 30));
+        listener.onSessionEnd(1);
+
+        keepVisibility(Visibility.VISIBLE, 100_000);
+        keepVisibility(Visibility.VISIBLE, 0);
+
+        assertThat(listStates()).containsExactly(IncidentState.UNKNOWN);
+        hasUnansweredRoute = false;
+        waitUntil(this::listStates, List.of(IncidentState.ENDED)::equals);
+    }
+
+    @Test
+    void restartKeepsTheEndOfALostIncidentBeforeTheNextStartOnItsLink() throws Exception {
+        CompletableFuture<Void> recovery = new CompletableFuture<>();
+        receiverAvailability = recovery;
+        startTracker(true, Long.MAX_VALUE);
+        listener.onLeakStart(createLeak(1, 0, formatPrefix(0), 20, 30));
+        listener.onSessionEnd(1);
+        keepVisibility(Visibility.VISIBLE, 300);
+        waitUntil(this::readEntries, entries -> entries.get(0).isClosed());
+        nowSeconds.incrementAndGet();
+        listener.onLeakStart(createLeak(2, 0, formatPrefix(0), 20, 30));
+        awaitRouteCount(1);
+
+        tracker.close();
+        startTracker(true, Long.MAX_VALUE);
+        recovery.complete(null);
+
+        // The first notification is repeated after the restart.
+        List<String> events = waitUntil(
+                () -> requests.stream()
+                        .map(body -> body.path("event").asText() + " " + body.at("/incident/id"))
+                        .distinct()
+                        .toList(),
+                received -> received.containsAll(List.of("incident_ended 1", "incident_started 2")));
+        assertThat(events).containsSubsequence("incident_started 1", "incident_ended 1", "incident_started 2");
     }
 
     @Test

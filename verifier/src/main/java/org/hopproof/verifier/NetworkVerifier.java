@@ -4,6 +4,7 @@ import io.netty.channel.EventLoop;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -14,6 +15,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiFunction;
+import java.util.stream.Collectors;
 import org.hopproof.core.path.Update;
 import org.hopproof.core.policy.Policy;
 import org.hopproof.core.verdict.Answer;
@@ -28,6 +30,8 @@ import org.hopproof.verifier.watch.NeighborScan;
 import org.hopproof.verifier.watch.NeighborScan.NeighborRole;
 import org.hopproof.verifier.watch.PolicyPreview;
 import org.hopproof.verifier.watch.RouteTable;
+import org.hopproof.verifier.watch.UnansweredLinkScan;
+import org.hopproof.verifier.watch.UnansweredLinkScan.ClientLink;
 import org.hopproof.verifier.watch.UndecidedScan;
 import org.hopproof.verifier.watch.WatchScheduler;
 import org.jspecify.annotations.Nullable;
@@ -41,6 +45,9 @@ public final class NetworkVerifier implements Verifier, WatchedTable {
 
     /** The number of route tables, by the name of their client. */
     private final Map<String, Integer> tableCounts = new ConcurrentHashMap<>(0);
+
+    /** The balance of {@link #setClientConnected}, by name. */
+    private final Map<String, Integer> connectionCounts = new ConcurrentHashMap<>(0);
 
     final int asn;
     private final VerifierGroup group;
@@ -86,6 +93,11 @@ public final class NetworkVerifier implements Verifier, WatchedTable {
         AnswerCache shared = getOrCreateCache();
         return (eventLoop, listener) ->
                 new Session(this, new Querier(asn, shared, null), name, group.getLoop(eventLoop), listener);
+    }
+
+    @Override
+    public void setClientConnected(String name, boolean isConnected) {
+        addCount(connectionCounts, name, isConnected ? 1 : -1);
     }
 
     @Override
@@ -165,8 +177,25 @@ public final class NetworkVerifier implements Verifier, WatchedTable {
         return Set.copyOf(tableCounts.keySet());
     }
 
+    @Override
+    public Set<String> listConnectedClients() {
+        Set<String> names = new HashSet<>(tableCounts.keySet());
+        names.addAll(connectionCounts.keySet());
+        return names;
+    }
+
+    @Override
+    public CompletableFuture<Set<ClientLink>> findUnansweredLinks(Set<ClientLink> links) {
+        return visitTables((table, watcher) -> new UnansweredLinkScan(table, watcher, links).start())
+                .thenApply(sets -> sets.stream().flatMap(Set::stream).collect(Collectors.toSet()));
+    }
+
     void addTableCount(String clientName, int difference) {
-        tableCounts.merge(clientName, difference, (count, added) -> count + added == 0 ? null : count + added);
+        addCount(tableCounts, clientName, difference);
+    }
+
+    private static void addCount(Map<String, Integer> counts, String clientName, int difference) {
+        counts.merge(clientName, difference, (count, added) -> count + added == 0 ? null : count + added);
     }
 
     @Override

@@ -206,6 +206,11 @@ final class Session implements VerifierSession, RouteTable.Listener {
     }
 
     @Override
+    public String getClientName() {
+        return clientName;
+    }
+
+    @Override
     public boolean acceptsStaleMark() {
         return listener.acceptsStaleMark();
     }

@@ -36,6 +36,9 @@ public interface Verifier {
         return (eventLoop, listener) -> openSession(listener);
     }
 
+    /** Reports that the client {@code name} could announce routes, although it may have no session. A call with false must follow. */
+    default void setClientConnected(String name, boolean isConnected) {}
+
     /** Evaluates the watched routes as if {@code proposed} were this network's committed policy. */
     CompletableFuture<Preview> previewPolicy(Policy proposed, int maxChangeCount);
 }

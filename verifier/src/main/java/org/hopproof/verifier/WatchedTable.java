@@ -8,6 +8,7 @@ import org.hopproof.core.crypto.SecretHash;
 import org.hopproof.core.path.Role;
 import org.hopproof.core.path.Update;
 import org.hopproof.core.verdict.Result;
+import org.hopproof.verifier.watch.UnansweredLinkScan.ClientLink;
 import org.hopproof.verifier.watch.UndecidedScan;
 
 /** The watched routes of all of one network's sessions. Thread-safe. */
@@ -78,6 +79,12 @@ public interface WatchedTable {
 
     /** Returns the names of the clients that have announced a route in a session that is still open. */
     Set<String> listWatchingClients();
+
+    /** Returns those of {@link #listWatchingClients}, and the clients that {@link Verifier#setClientConnected} has reported. */
+    Set<String> listConnectedClients();
+
+    /** Returns those of {@code links} that carry a route without a proven leak whose result lacks the answer of a member. */
+    CompletableFuture<Set<ClientLink>> findUnansweredLinks(Set<ClientLink> links);
 
     /** Reports those of a session's {@code routeIds} that still leak to the listeners again, after a new evaluation. It replaces the session's last request. */
     void repeatLeakReports(long sessionId, long[] routeIds);

@@ -9,11 +9,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
 import org.hopproof.core.path.Update;
 import org.hopproof.core.policy.AspaRecords;
 import org.hopproof.core.policy.Policy;
 import org.hopproof.verifier.SimulatedProver.Behavior;
+import org.hopproof.verifier.watch.UnansweredLinkScan.ClientLink;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -189,6 +191,37 @@ class LeakEndTest extends SimulationTestBase implements WatchedTable.Listener {
         waitUntil(30_000, () -> !router.results.get(0L).leakProven);
         assertThat(endedRouteIds).isEmpty();
         assertThat(router.session.hasLeak(0)).isTrue();
+    }
+
+    @Test
+    void linkIsUnansweredWhileAMemberOfARouteOverItIsSilent() {
+        ClientLink link = new ClientLink("router", LEAKER, EAST);
+        Set<ClientLink> links =
+                Set.of(link, new ClientLink("other", LEAKER, EAST), new ClientLink("router", EAST, LEAKER));
+        router.announceRoute(1, createPath(EAST, LEAKER, OUTSIDE_ORIGIN));
+        federation.provers.get(WEST).behavior = Behavior.DOWN;
+        assertThat(router.announceRoute(0, createPath(OUTSIDE_PATH)).leakProven).isFalse();
+        assertThat(findUnansweredLinks(links)).containsExactly(link);
+
+        router.session.withdraw(0);
+
+        assertThat(findUnansweredLinks(links)).isEmpty();
+    }
+
+    @Test
+    void connectedClientIsListedWithoutARoute() {
+        verifier.setClientConnected("idle", true);
+        assertThat(verifier.listConnectedClients()).containsExactly("idle");
+
+        verifier.setClientConnected("idle", false);
+
+        assertThat(verifier.listConnectedClients()).isEmpty();
+    }
+
+    private Set<ClientLink> findUnansweredLinks(Set<ClientLink> links) {
+        CompletableFuture<Set<ClientLink>> found = verifier.findUnansweredLinks(links);
+        waitUntil(1_000, found::isDone);
+        return found.join();
     }
 
     @Test

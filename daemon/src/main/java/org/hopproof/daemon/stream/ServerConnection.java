@@ -88,6 +88,7 @@ final class ServerConnection extends FrameDecoder {
     /** The negotiated protocol version; 0 before HELLO. */
     private int version;
 
+    private String clientName = "";
     private boolean isAuthenticated;
     private boolean isReportedAsServing;
     private HostLoad reportedLoad = HostLoad.NORMAL;
@@ -218,6 +219,7 @@ final class ServerConnection extends FrameDecoder {
             return;
         }
         loginsBySession.put(sessionId, new Login(asn, credential, verifier));
+        verifier.setClientConnected(getClientName(), true);
         Frames.writeOpened(replies.getBuffer(), version, sessionId, !verifier.isCold());
     }
 
@@ -233,8 +235,7 @@ final class ServerConnection extends FrameDecoder {
         login.feeds = loops.stream()
                 .map(loop -> feedsByLoop.computeIfAbsent(loop, this::createFeed))
                 .toArray(PartitionFeed[]::new);
-        Address address = Address.of((InetSocketAddress) channel.remoteAddress());
-        VerifierClient client = login.verifier.createClient("stream " + address);
+        VerifierClient client = login.verifier.createClient(getClientName());
         for (int index = 0; index < loops.size(); index++) {
             int partition = index;
             PartitionFeed feed = login.feeds[partition];
@@ -250,7 +251,16 @@ final class ServerConnection extends FrameDecoder {
         return feed;
     }
 
+    /** Keeps the name, since a closed channel may have no address. */
+    private String getClientName() {
+        if (clientName.isEmpty()) {
+            clientName = "stream " + Address.of((InetSocketAddress) channel.remoteAddress());
+        }
+        return clientName;
+    }
+
     private void releaseLogin(Login login) {
+        login.verifier.setClientConnected(getClientName(), false);
         server.sessionRegistry.removeSession(
                 login.verifier, login.credential, flow, login.partitioner.partitionCount());
     }

@@ -38,6 +38,7 @@ final class ScriptedVerifier implements Verifier {
     /** The withdrawals of watched routes. */
     final AtomicLong withdrawalCount = new AtomicLong();
 
+    final AtomicLong connectedCount = new AtomicLong();
     final AtomicLong refusalCount = new AtomicLong();
     private final AtomicLong clockNanos;
     private final int asn;
@@ -125,6 +126,11 @@ final class ScriptedVerifier implements Verifier {
             sessions.add(session);
             return session;
         };
+    }
+
+    @Override
+    public void setClientConnected(String name, boolean isConnected) {
+        connectedCount.addAndGet(isConnected ? 1 : -1);
     }
 
     @Override

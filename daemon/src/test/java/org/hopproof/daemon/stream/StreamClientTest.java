@@ -163,6 +163,16 @@ class StreamClientTest implements StreamListener {
     }
 
     @Test
+    void sessionWithoutARouteCountsAsConnectedUntilItEnds() throws Exception {
+        StreamSession session = openSession(LONG_TIMEOUT);
+        waitUntil(() -> fixture.verifiers.get(0).connectedCount.get() == 1);
+
+        loop.execute(session::close);
+
+        waitUntil(() -> fixture.verifiers.get(0).connectedCount.get() == 0);
+    }
+
+    @Test
     void getsOneStaleMarkForAllPartitionsAndOnlyOnRequest() throws Exception {
         StreamSession plainSession = openSession(LONG_TIMEOUT);
         loop.execute(() -> plainSession.announce(0, 0, createUpdate(10)));

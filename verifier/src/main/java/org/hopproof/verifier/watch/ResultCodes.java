@@ -19,6 +19,7 @@ final class ResultCodes {
     private static final int LEAK = 1 << 6;
     private static final int LACKS_LINK_TOKEN = 1 << 7;
     private static final Verdict[] VERDICTS = Verdict.values();
+    private static final Reason[] REASONS = Reason.values();
 
     private ResultCodes() {}
 
@@ -59,6 +60,11 @@ final class ResultCodes {
 
     static Verdict getVerdict(int code) {
         return VERDICTS[getVerdictOrdinal(code)];
+    }
+
+    /** {@code code} must not be {@link #AWAITING}. */
+    static Reason getReason(int code) {
+        return REASONS[code & REASON_MASK];
     }
 
     static int getVerdictOrdinal(int code) {

@@ -39,6 +39,8 @@ public final class RouteTable extends PathSource {
     public interface Listener {
         long getSessionId();
 
+        String getClientName();
+
         /** Returns whether earlier results still wait to be read. */
         boolean isCongested();
 
@@ -392,6 +394,10 @@ public final class RouteTable extends PathSource {
         boolean mayPause = refresher.mayPause(backlogMillis)
                 || (listener.acceptsStaleMark() && (isMarkedStale || refresher.hasOnlyUndecidedRetries()));
         return !(mayPause && listener.isCongested()) && refresher.continueScan(workUnits);
+    }
+
+    String getClientName() {
+        return listener.getClientName();
     }
 
     OwnPolicy getOwnPolicy() {
