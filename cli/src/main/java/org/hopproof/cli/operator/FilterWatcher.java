@@ -1,16 +1,21 @@
 package org.hopproof.cli.operator;
 
+import io.netty.handler.codec.http.HttpResponseStatus;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Consumer;
+import org.hopproof.http.api.ApiException;
 import org.hopproof.http.api.FilterEndpoint.Report;
 import org.hopproof.net.Clock;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps a router's filter equal to that of the host that knows most. A filter never expires by itself, so it is emptied once
+ * Keeps a router's filter equal to that of the host that knows most. A loader's success proves nothing, and a router can
+ * lose its filter, so the filter is loaded again while the host sees routes that differ from it.
+ *
+ * <p>A filter never expires by itself, so it is emptied once
  * no host has responded for the hold time, and when the watcher stops. Each host has a thread that calls {@link #runStep}, so
  * that an unreachable one delays no other. Thread-safe.
  */
@@ -37,6 +42,9 @@ final class FilterWatcher {
 
         @Nullable
         String connectedSince;
+
+        /** Whether the host has refused the credential since its last report. */
+        boolean isUnauthorized;
     }
 
     /** Every pattern of a fresh host is proven. One that has restarted, or lacks a router's session, only has fewer. */
@@ -51,6 +59,7 @@ final class FilterWatcher {
     private final Duration holdTime;
     private final Clock clock;
     private final Consumer<String> warnings;
+    private ReloadSchedule reloads = new ReloadSchedule();
     private long responseNanos;
     private HostState selectedHost;
     private String lastWarning = "";
@@ -86,8 +95,21 @@ final class FilterWatcher {
         try {
             return applyReport(state, hosts.get(hostIndex).readFilter(known == null ? null : known.version()), "");
         } catch (IOException e) {
+            if (e instanceof ApiException refusal
+                    && refusal.getStatusCode() == HttpResponseStatus.UNAUTHORIZED.code()) {
+                logRefusal(hostIndex);
+            }
             applyReport(state, null, String.valueOf(e.getMessage()));
             return false;
+        }
+    }
+
+    private synchronized void logRefusal(int hostIndex) {
+        if (!states.get(hostIndex).isUnauthorized) {
+            states.get(hostIndex).isUnauthorized = true;
+            warnings.accept(
+                    "the host of profile " + (hostIndex + 1) + " refuses its credential. The profile is read again"
+                            + " each second; if it is a copy, replace it with the host's current one");
         }
     }
 
@@ -96,7 +118,11 @@ final class FilterWatcher {
         state.hasBeenAsked = true;
         state.report = report;
         if (report != null) {
+            if (isOutageLogged) {
+                reloads = new ReloadSchedule();
+            }
             responseNanos = clock.getMonotonicNanos();
+            state.isUnauthorized = false;
             detectReconnection(state, report);
         }
         if (!states.stream().allMatch(other -> other.hasBeenAsked)) {
@@ -114,6 +140,11 @@ final class FilterWatcher {
     private void loadSelectedFilter(String failure) throws IOException {
         Report selected = selectReport();
         if (selected != null) {
+            if (reloads.isReloadDue(selected.mismatchCount(), clock.getMonotonicNanos())) {
+                warnings.accept(selected.mismatchCount()
+                        + " routes of the router differ from its filter, which is loaded again");
+                loadedConfiguration = null;
+            }
             loadConfiguration(selected.configuration());
             isOutageLogged = false;
             lastWarning = "";
@@ -124,6 +155,10 @@ final class FilterWatcher {
             logWarning("no host responds, so the filter is emptied after " + holdTime.toSeconds() + " s: " + failure);
         }
         if (clock.getMonotonicNanos() - responseNanos >= holdTime.toNanos()) {
+            // No host can confirm that the router has taken the empty filter.
+            if (reloads.isReloadDue(Integer.MAX_VALUE, clock.getMonotonicNanos())) {
+                loadedConfiguration = null;
+            }
             loadConfiguration(emptyConfiguration);
         }
     }
@@ -151,7 +186,12 @@ final class FilterWatcher {
         if (!isStopped && !configuration.equals(loadedConfiguration)) {
             String loaded = loadedConfiguration;
             loadedConfiguration = null;
-            loader.loadFilter(loaded, configuration);
+            long startNanos = clock.getMonotonicNanos();
+            try {
+                loader.loadFilter(loaded, configuration);
+            } finally {
+                reloads.postponeReload(clock.getMonotonicNanos() - startNanos);
+            }
             loadedConfiguration = configuration;
         }
     }

@@ -17,6 +17,7 @@ import java.util.concurrent.ExecutorCompletionService;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
 import org.hopproof.cli.TargetOptions;
 import org.hopproof.core.BadInputException;
@@ -70,7 +71,9 @@ final class FiltersCommand implements Callable<Integer> {
             description = "A shell command that loads the filter, which is its standard input.")
     private @Nullable String command;
 
-    @Option(names = "--watch", description = "Repeats that on each change, and empties the filter when it is stopped.")
+    @Option(
+            names = "--watch",
+            description = "Repeats that on each change or mismatch, and empties the filter when it is stopped.")
     private boolean isWatching;
 
     @Option(
@@ -116,14 +119,28 @@ final class FiltersCommand implements Callable<Integer> {
                 + LeakFilterOptions.formatParameter("after", knownVersion);
     }
 
-    private FilterWatcher.Host createHost(ClientProfile profile) {
-        ApiClient client = new ApiClient(profile, REQUEST_TIMEOUT);
-        return knownVersion -> client.get(formatPath(knownVersion), Report.class);
+    /** A rotation rewrites the profile, so it is read again after each failed request. */
+    private FilterWatcher.Host createHost(int hostIndex, ClientProfile firstProfile) {
+        AtomicReference<ClientProfile> profile = new AtomicReference<>(firstProfile);
+        return knownVersion -> {
+            try {
+                return new ApiClient(profile.get(), REQUEST_TIMEOUT).get(formatPath(knownVersion), Report.class);
+            } catch (IOException e) {
+                try {
+                    profile.set(target.loadAllProfiles().get(hostIndex));
+                } catch (IOException | BadInputException unreadable) {
+                    throw new IOException(e.getMessage() + "; " + unreadable.getMessage(), e);
+                }
+                throw e;
+            }
+        };
     }
 
     private int watchFilter(Duration holdTime) throws IOException, InterruptedException {
-        List<FilterWatcher.Host> hosts =
-                target.loadAllProfiles().stream().map(this::createHost).toList();
+        List<ClientProfile> profiles = target.loadAllProfiles();
+        List<FilterWatcher.Host> hosts = IntStream.range(0, profiles.size())
+                .mapToObj(index -> createHost(index, profiles.get(index)))
+                .toList();
         FilterWatcher watcher = new FilterWatcher(
                 hosts,
                 this::loadFilter,

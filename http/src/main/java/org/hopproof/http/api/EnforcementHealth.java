@@ -27,9 +27,14 @@ record EnforcementHealth(List<RouterEnforcement> routers) {
                 warnings.add(name + " still accepts " + router.unfilteredCount() + " leaks; check that it loads the"
                         + " import filter and checks its routes again, and run 'hopproof enforcement routes'");
             }
+            if (router.wronglyDeniedCount() > 0) {
+                warnings.add(name + " denies " + router.wronglyDeniedCount() + " routes that its import filter should"
+                        + " accept; check that it loads the current filter for its mode, from its watcher or over RTR");
+            }
             if (router.malformedCount() > 0) {
                 warnings.add(router.malformedCount() + " routes of " + name + " have a malformed path, such as one"
-                        + " with an AS_SET; run 'hopproof enforcement routes'");
+                        + " with an AS_SET. An import filter denies none of them; for a router that takes rejections,"
+                        + " run 'hopproof enforcement routes'");
             }
             if (router.missingTokenCount() > 0) {
                 warnings.add(router.missingTokenCount() + " routes of " + name + " lack this network's link token;"
@@ -62,12 +67,16 @@ record EnforcementHealth(List<RouterEnforcement> routers) {
                 sumCounts(router -> router.mode() == Mode.REPORT_ONLY ? 1 : 0));
         series.addGauge(
                 "malformed_routes",
-                "Routes of BGP routers with a malformed path and no exemption.",
+                "Routes of routers with a malformed path and no exemption.",
                 sumCounts(RouterEnforcement::malformedCount));
         series.addGauge(
                 "unfiltered_leaks",
                 "Leaks that a router's import filter should deny, and does not.",
                 sumCounts(RouterEnforcement::unfilteredCount));
+        series.addGauge(
+                "wrongly_denied_routes",
+                "Routes that a router's import filter denies, and should not.",
+                sumCounts(RouterEnforcement::wronglyDeniedCount));
         series.addGauge(
                 "exempt_routes", "Routes that an exemption keeps in use.", sumCounts(RouterEnforcement::exemptCount));
         series.addGauge(

@@ -29,6 +29,7 @@ public record FilterEndpoint(NodeServices services) {
      * @param version changes with the filter
      * @param isFresh false while the host's log is stale, when it only holds the patterns
      * @param connectedSince when the router, or without one any router, last began a session; it may have lost its filter then
+     * @param mismatchCount the routes that the router denies or accepts contrary to this filter
      */
     public record Report(
             String version,
@@ -36,8 +37,9 @@ public record FilterEndpoint(NodeServices services) {
             int patternCount,
             int keptRouteCount,
             @Nullable String connectedSince,
+            int mismatchCount,
             String configuration) {
-        static Report create(FilterFormat format, Denials denials, @Nullable String connectedSince) {
+        static Report create(FilterFormat format, Denials denials, @Nullable String connectedSince, int mismatchCount) {
             RouteFilter filter = denials.filter();
             String configuration = format.formatFilter(filter, denials.leaks());
             return new Report(
@@ -47,6 +49,7 @@ public record FilterEndpoint(NodeServices services) {
                     filter.patterns().size(),
                     filter.keptRoutes().size(),
                     connectedSince,
+                    mismatchCount,
                     configuration);
         }
     }
@@ -92,7 +95,8 @@ public record FilterEndpoint(NodeServices services) {
             @Nullable String knownVersion,
             @Nullable String connectedSince) {
         Denials current = filter.getDenials(router);
-        Report report = Report.create(format, current, connectedSince);
+        int mismatchCount = filter.countMismatches(router);
+        Report report = Report.create(format, current, connectedSince, mismatchCount);
         if (!report.version().equals(knownVersion)) {
             return CompletableFuture.completedFuture(report);
         }
@@ -110,7 +114,9 @@ public record FilterEndpoint(NodeServices services) {
         return change.completeOnTimeout(current, MAX_WAIT_MILLIS, TimeUnit.MILLISECONDS)
                 .thenApplyAsync(changed -> {
                     filter.removeListener(listener);
-                    return changed.equals(current) ? report : Report.create(format, changed, connectedSince);
+                    return changed.equals(current)
+                            ? report
+                            : Report.create(format, changed, connectedSince, mismatchCount);
                 });
     }
 }

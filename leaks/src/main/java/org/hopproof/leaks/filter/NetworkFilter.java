@@ -161,14 +161,17 @@ public final class NetworkFilter implements FilterSource {
                     .toList();
             Published current = published;
             requests.add(RouterInspection.readFlags(router, routerGroups)
-                    .thenApplyAsync(flags -> new RouterInspection(
-                            router.getAddress(),
-                            router.countMissingTokens(),
-                            routerGroups,
-                            flags,
-                            current.denials.filter,
-                            current.rules,
-                            releasedSources)));
+                    .thenCombineAsync(
+                            router.inspectOtherRoutes(),
+                            (flags, otherRoutes) -> new RouterInspection(
+                                    router.getAddress(),
+                                    router.countMissingTokens(),
+                                    otherRoutes,
+                                    routerGroups,
+                                    flags,
+                                    current.denials.filter,
+                                    current.rules,
+                                    releasedSources)));
         }
         return CompletableFuture.allOf(requests.toArray(CompletableFuture<?>[]::new))
                 .thenApply(
@@ -177,6 +180,20 @@ public final class NetworkFilter implements FilterSource {
 
     List<RouterInspection> getInspections() {
         return inspections;
+    }
+
+    /**
+     * Returns the number of routes that differ from {@link #getFilter} at the router with {@code address}, or without one at all
+     * routers that have the network's mode.
+     */
+    public int countMismatches(@Nullable String address) {
+        Mode networkMode = published.rules.getMode();
+        return inspections.stream()
+                .filter(inspection -> address == null
+                        ? inspection.getStatus().mode() == networkMode
+                        : inspection.getStatus().address().equals(address))
+                .mapToInt(RouterInspection::getMismatchCount)
+                .sum();
     }
 
     /** Completes once the filter covers the leaks that were listed when it was opened. */

@@ -4,6 +4,7 @@ import static org.hopproof.router.session.PrefixIndex.ABSENT;
 
 import org.hopproof.core.path.Update;
 import org.hopproof.router.facts.FilteringRouter;
+import org.hopproof.router.facts.FilteringRouter.OtherRoutes;
 import org.hopproof.router.session.LeakInspector;
 import org.hopproof.router.session.RouteVerdict;
 
@@ -24,12 +25,20 @@ record CandidateInspector(CandidateRoutes routes, int asn) implements LeakInspec
             }
             if (routes.getVerdictCode(index) == RouteVerdict.LEAK && routes.hasPathOf(index, leak)) {
                 boolean isTagged = RouterCommunities.isDenied(routes.readVerifiedRoute(index), asn);
-                flags |= isTagged ? FilteringRouter.DENIED : FilteringRouter.ACCEPTED;
+                flags |= isTagged ? FilteringRouter.DENIED | FilteringRouter.TAGGED : FilteringRouter.ACCEPTED;
             }
             index = routes.prefixes.getNextIndex(index);
         } while (index != firstIndex);
         return (flags & FilteringRouter.HAS_OTHER_ROUTE) == 0 && routes.hasCoveringRoute(leak)
                 ? flags | FilteringRouter.HAS_OTHER_ROUTE
                 : flags;
+    }
+
+    @Override
+    public OtherRoutes inspectOtherRoutes() {
+        // An exempt route is not rejected.
+        long malformedCount =
+                routes.store.streamMalformedRoutes().filter(routes::isRejected).count();
+        return new OtherRoutes(routes.store.countTaggedNonLeaks(), (int) malformedCount);
     }
 }

@@ -227,6 +227,7 @@ final class CandidateRoutes implements RouteStore.Owner {
         unrefreshedIndices.clear(index);
         forgetAttributes(index);
         int kind = sets.getKind(setId);
+        store.setTagged(index, (kind & SetKind.TAGGED) != 0);
         if ((kind & SetKind.RELAYED_REJECTION) != 0) {
             setRelayedRejection(index, setId, (kind & SetKind.HELD) != 0);
             return;

@@ -17,5 +17,8 @@ final class SetKind {
     /** The node that the rejections are from only holds them. */
     static final int HELD = 16;
 
+    /** The routes have the tag of the router's import filter. */
+    static final int TAGGED = 32;
+
     private SetKind() {}
 }

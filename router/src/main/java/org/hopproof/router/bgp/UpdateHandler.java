@@ -145,6 +145,7 @@ final class UpdateHandler {
                 && !encoder.isReflected(attributes);
         int kind = (isExternal ? SetKind.EXTERNAL : 0)
                 | (mayBeAggregate && inheritsRejections(route) ? SetKind.INHERITING_AGGREGATE : 0)
+                | (RouterCommunities.isDenied(route, asn) ? SetKind.TAGGED : 0)
                 | (lacksImportToken ? SetKind.LACKS_IMPORT_TOKEN : 0);
         encoder.writeStoredForm(attributes, route, entry.clear());
         ReceivedAttributes.finishEntry(entry, parser.getNextHop(nextHop));

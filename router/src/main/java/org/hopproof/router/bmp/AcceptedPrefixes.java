@@ -9,13 +9,14 @@ import org.hopproof.router.session.PrefixIndex;
 import org.hopproof.router.session.RouteStore;
 
 /**
- * The prefixes that a router has accepted from one peer, kept while its routes as received are watched. They are keyed
- * 64-bit hashes, since only membership is asked. Not thread-safe.
+ * The prefixes that a router has accepted from one peer, and those that it has tagged, kept while its routes as received are
+ * watched. They are keyed 64-bit hashes, since only membership is asked. Not thread-safe.
  */
 final class AcceptedPrefixes {
     private static final int BYTES_PER_PREFIX = 24;
 
     private final LongOpenHashSet hashes = new LongOpenHashSet(0);
+    private final LongOpenHashSet taggedHashes = new LongOpenHashSet(0);
     private final LongConsumer memoryCounter;
 
     AcceptedPrefixes(LongConsumer memoryCounter) {
@@ -27,10 +28,19 @@ final class AcceptedPrefixes {
         return SecretHash.finishHash(SecretHash.addWord(SecretHash.addWord(hash, route.prefixHigh), route.prefixLow));
     }
 
-    void setAccepted(Update route, boolean isAccepted) {
-        if (isAccepted ? hashes.add(hashPrefix(route)) : hashes.remove(hashPrefix(route))) {
-            memoryCounter.accept(isAccepted ? BYTES_PER_PREFIX : -BYTES_PER_PREFIX);
+    /** Applies a prefix after the import policy. Returns whether it has gained or lost the tag. */
+    boolean updatePrefix(Update route, boolean isAnnounced, boolean hasTag) {
+        long hash = hashPrefix(route);
+        setMembership(hashes, hash, isAnnounced && !hasTag);
+        return setMembership(taggedHashes, hash, isAnnounced && hasTag);
+    }
+
+    private boolean setMembership(LongOpenHashSet set, long hash, boolean isMember) {
+        boolean hasChanged = isMember ? set.add(hash) : set.remove(hash);
+        if (hasChanged) {
+            memoryCounter.accept(isMember ? BYTES_PER_PREFIX : -BYTES_PER_PREFIX);
         }
+        return hasChanged;
     }
 
     /** Adds the prefixes of a store of routes after the import policy. */
@@ -40,7 +50,7 @@ final class AcceptedPrefixes {
         for (int index = 0; index < prefixes.getIndexLimit(); index++) {
             if (store.getSetId(index) != AttributeSets.ABSENT) {
                 prefixes.readPrefix(index, route);
-                setAccepted(route, store.getSets().getKind(store.getSetId(index)) != MonitoredPeer.DENIED);
+                updatePrefix(route, true, store.isTagged(index));
             }
         }
     }
@@ -49,8 +59,13 @@ final class AcceptedPrefixes {
         return hashes.contains(hashPrefix(route));
     }
 
+    boolean isTagged(Update route) {
+        return !taggedHashes.isEmpty() && taggedHashes.contains(hashPrefix(route));
+    }
+
     void close() {
-        memoryCounter.accept((long) -BYTES_PER_PREFIX * hashes.size());
+        memoryCounter.accept((long) -BYTES_PER_PREFIX * (hashes.size() + taggedHashes.size()));
         hashes.clear();
+        taggedHashes.clear();
     }
 }

@@ -150,11 +150,30 @@ final class MonitoredPeer {
         }
         if (isPostPolicy) {
             postPolicyFamilies |= family.getMask();
-            if (family.isIn(prePolicyFamilies)) {
-                acceptedPrefixes.setAccepted(route, isAnnounced && !RouterCommunities.isDenied(route, connection.asn));
+            if (family.isIn(prePolicyFamilies)
+                    && acceptedPrefixes.updatePrefix(
+                            route, isAnnounced, RouterCommunities.isDenied(route, connection.asn))) {
+                int index = getStore(family).getPrefixes().findPrefix(route);
+                if (index != PrefixIndex.ABSENT) {
+                    updateTag(family, route, index);
+                }
             }
         }
         return isWatched(family, isPostPolicy);
+    }
+
+    /** The tag of a route as received is that of its prefix after the import policy, which with ADD-PATH may be another path's. */
+    private void updateTag(Family family, Update route, int index) {
+        RouteStore store = getStore(family);
+        store.setTagged(
+                index,
+                isLocRib || isWatched(family, true)
+                        ? store.getSets().getKind(store.getSetId(index)) == DENIED
+                        : acceptedPrefixes.isTagged(route) && !hasAddPath(family));
+    }
+
+    boolean hasAddPath(Family family) {
+        return family.isIn(state.encoding().addPathFamilies());
     }
 
     /** Applies an announcement of the prefix of {@code route}, with the set {@code setId} of its family's store. */
@@ -166,16 +185,19 @@ final class MonitoredPeer {
             reportMismatch(detail);
         }
         connection.skippedContent.recordVerifiableRoute();
+        int index;
         if (detectMissingPathId(family, hasPathId)) {
-            unidentifiedByFamily[family.ordinal()].announceRoute(route, setId, isInFirstTable(family));
+            index = unidentifiedByFamily[family.ordinal()].announceRoute(route, setId, isInFirstTable(family));
         } else if (isLocRib
                 && instancePeers.hasReceivedRoute(route, store.getSets().getNeighborAsn(setId), detail)) {
-            int index = store.addRoute(route, pathId);
+            index = store.addRoute(route, pathId);
             store.unwatchRoute(index);
             store.setAttributes(index, setId);
         } else {
-            store.watchRoute(store.addRoute(route, pathId), setId);
+            index = store.addRoute(route, pathId);
+            store.watchRoute(index, setId);
         }
+        updateTag(family, route, index);
         if (!isLocRib) {
             instancePeers.unwatchSelectedRoute(route, detail);
         }
@@ -209,7 +231,7 @@ final class MonitoredPeer {
 
     /** Returns whether the session has ADD-PATH although the router omitted the identifier, and logs that once. */
     private boolean detectMissingPathId(Family family, boolean hasPathId) {
-        boolean isMissing = !hasPathId && family.isIn(state.encoding().addPathFamilies());
+        boolean isMissing = !hasPathId && hasAddPath(family);
         if (isMissing && !isMissingPathIdLogged) {
             isMissingPathIdLogged = true;
             connection.logWarning("the router omits the ADD-PATH identifiers of the peer " + Asn.format(asn)

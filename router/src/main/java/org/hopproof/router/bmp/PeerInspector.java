@@ -2,6 +2,7 @@ package org.hopproof.router.bmp;
 
 import static org.hopproof.router.session.PrefixIndex.ABSENT;
 
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
@@ -9,6 +10,7 @@ import org.hopproof.core.path.Update;
 import org.hopproof.formats.bgp.Family;
 import org.hopproof.router.enforcement.PrefixKey;
 import org.hopproof.router.facts.FilteringRouter;
+import org.hopproof.router.facts.FilteringRouter.OtherRoutes;
 import org.hopproof.router.session.LeakInspector;
 import org.hopproof.router.session.RouteStore;
 
@@ -19,6 +21,10 @@ final class PeerInspector implements LeakInspector {
 
     private final Collection<InstancePeers> instances;
     private final boolean hasOnlyLocRibs;
+
+    /** The set of families that the router reports after its import policy. A peer whose routes are all denied does not show that. */
+    private final int postPolicyFamilies;
+
     private final Update cover = new Update();
 
     PeerInspector(Collection<MonitoredPeer> allPeers, Collection<InstancePeers> instances) {
@@ -29,6 +35,10 @@ final class PeerInspector implements LeakInspector {
                         peer -> -peer.getStore(Family.IPV4).getPrefixes().getIndexLimit()))
                 .toList();
         hasOnlyLocRibs = peers.stream().allMatch(peer -> peer.isLocRib);
+        postPolicyFamilies = Arrays.stream(Family.values())
+                .filter(family -> peers.stream().anyMatch(peer -> peer.showsImportPolicy(family)))
+                .mapToInt(Family::getMask)
+                .sum();
     }
 
     @Override
@@ -51,13 +61,14 @@ final class PeerInspector implements LeakInspector {
         Family family = Family.ofIpVersion(leak.ipVersion);
         RouteStore store = peer.getStore(family);
         int setId = store.getSetId(index);
+        if (store.isTagged(index)) {
+            return FilteringRouter.DENIED | FilteringRouter.TAGGED;
+        }
         if (peer.isLocRib || peer.isWatched(family, true)) {
-            return store.getSets().getKind(setId) == MonitoredPeer.DENIED
-                    ? FilteringRouter.DENIED
-                    : FilteringRouter.ACCEPTED;
+            return FilteringRouter.ACCEPTED;
         }
         // With ADD-PATH, an accepted prefix may be that of another path.
-        if (peer.showsImportPolicy(family) && !family.isIn(peer.state.encoding().addPathFamilies())) {
+        if (peer.showsImportPolicy(family) && !peer.hasAddPath(family)) {
             return peer.acceptedPrefixes.containsPrefix(leak) ? FilteringRouter.ACCEPTED : FilteringRouter.DENIED;
         }
         return instance.isSelected(leak, (int) store.getSets().getDetail(setId)) ? FilteringRouter.ACCEPTED : 0;
@@ -68,12 +79,42 @@ final class PeerInspector implements LeakInspector {
             PrefixKey.create(leak, length).copyTo(cover);
             for (MonitoredPeer peer : peers) {
                 // A Loc-RIB's repetition of a leak has no verdict.
-                if ((!peer.isLocRib || hasOnlyLocRibs) && findRoute(peer, cover, false) != ABSENT) {
+                if ((!peer.isLocRib || hasOnlyLocRibs)
+                        && findRoute(peer, cover, false) != ABSENT
+                        && mayBeAccepted(peer, cover)) {
                     return true;
                 }
             }
         }
         return false;
+    }
+
+    /** Returns false if the router reports its routes after the import policy, and has none from {@code peer} for this prefix. */
+    private boolean mayBeAccepted(MonitoredPeer peer, Update prefix) {
+        Family family = Family.ofIpVersion(prefix.ipVersion);
+        return peer.isLocRib
+                || peer.isWatched(family, true)
+                || !family.isIn(postPolicyFamilies)
+                || peer.acceptedPrefixes.containsPrefix(prefix);
+    }
+
+    @Override
+    public OtherRoutes inspectOtherRoutes() {
+        int taggedCount = 0;
+        int malformedCount = 0;
+        for (MonitoredPeer peer : peers) {
+            for (Family family : Family.values()) {
+                RouteStore store = peer.getStore(family);
+                taggedCount += store.countTaggedNonLeaks();
+                malformedCount += (int) store.streamMalformedRoutes()
+                        .filter(index -> {
+                            store.getPrefixes().readPrefix(index, cover);
+                            return mayBeAccepted(peer, cover);
+                        })
+                        .count();
+            }
+        }
+        return new OtherRoutes(taggedCount, malformedCount);
     }
 
     /** Returns the index of a route for the prefix of {@code route} whose verdict rejects it, or does not. */

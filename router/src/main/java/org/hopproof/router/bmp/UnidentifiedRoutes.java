@@ -26,8 +26,8 @@ final class UnidentifiedRoutes {
         this.store = store;
     }
 
-    /** {@code isInFirstTable} makes the route a further path of its prefix. Otherwise it replaces the others. */
-    void announceRoute(Update route, int setId, boolean isInFirstTable) {
+    /** {@code isInFirstTable} makes the route a further path of its prefix. Otherwise it replaces the others. Returns its index. */
+    int announceRoute(Update route, int setId, boolean isInFirstTable) {
         IntArrayList siblings = listSiblings(route);
         int pathId = isInFirstTable ? -Math.min(siblings.size() + 1, MAX_PATH_COUNT) : -1;
         int index = store.addRoute(route, pathId);
@@ -38,6 +38,7 @@ final class UnidentifiedRoutes {
             siblings.rem(index);
             siblings.forEach(this::removeRoute);
         }
+        return index;
     }
 
     /** Handles a withdrawal whose identifier no route has. */

@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param suppressesFibPending whether the router withholds the updates of a prefix that is not installed, so that
  *     prefixes with only rejected routes keep them
  * @param unfilteredCount the leaks that an import filter should deny, and does not
+ * @param wronglyDeniedCount the routes that an import filter denies, and should not
  */
 public record RouterEnforcement(
         String address,
@@ -29,7 +30,8 @@ public record RouterEnforcement(
         @Nullable String clusterId,
         @Nullable String inheritingAggregate,
         boolean suppressesFibPending,
-        int unfilteredCount) {
+        int unfilteredCount,
+        int wronglyDeniedCount) {
     /** For a router that takes rejections over BGP. */
     public RouterEnforcement(
             String address,
@@ -55,6 +57,7 @@ public record RouterEnforcement(
                 clusterId,
                 inheritingAggregate,
                 suppressesFibPending,
+                0,
                 0);
     }
 
@@ -62,16 +65,18 @@ public record RouterEnforcement(
             String address,
             Mode mode,
             int leakCount,
+            int malformedCount,
             int exemptCount,
             int unroutedPrefixCount,
             boolean isOverLimit,
             int missingTokenCount,
-            int unfilteredCount) {
+            int unfilteredCount,
+            int wronglyDeniedCount) {
         return new RouterEnforcement(
                 address,
                 mode,
                 leakCount,
-                0,
+                malformedCount,
                 exemptCount,
                 unroutedPrefixCount,
                 isOverLimit,
@@ -79,7 +84,8 @@ public record RouterEnforcement(
                 null,
                 null,
                 false,
-                unfilteredCount);
+                unfilteredCount,
+                wronglyDeniedCount);
     }
 
     public static RouterEnforcement createEmpty(String address, Mode mode) {

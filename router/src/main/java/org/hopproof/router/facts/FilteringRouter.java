@@ -14,6 +14,19 @@ public interface FilteringRouter {
     /** The router shows that its import policy has accepted the route. */
     byte ACCEPTED = 4;
 
+    /** With {@link #DENIED}: the route has the import filter's tag, so no other step of the policy has denied it. */
+    byte TAGGED = 8;
+
+    /**
+     * What the router shows of its routes that are no leaks.
+     *
+     * @param taggedCount those that its import filter denies
+     * @param malformedCount those with a malformed path that it does not show as denied
+     */
+    record OtherRoutes(int taggedCount, int malformedCount) {
+        public static final OtherRoutes NONE = new OtherRoutes(0, 0);
+    }
+
     String getAddress();
 
     /** Returns the {@link LeakGroup#session} of its routes. */
@@ -21,6 +34,9 @@ public interface FilteringRouter {
 
     /** Returns the routes that should have this network's import token, and lack it. */
     int countMissingTokens();
+
+    /** Thread-safe. */
+    CompletableFuture<OtherRoutes> inspectOtherRoutes();
 
     /** Returns, for each of {@code groups}, the flags of each of its prefixes. Thread-safe. */
     CompletableFuture<List<byte[]>> inspectRoutes(List<LeakGroup> groups);

@@ -3,6 +3,7 @@ package org.hopproof.router.facts;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -18,7 +19,9 @@ import org.hopproof.router.enforcement.PrefixKey;
 import org.hopproof.router.enforcement.RejectedRoute;
 import org.hopproof.router.enforcement.RejectedRoute.Action;
 import org.hopproof.router.enforcement.RouterEnforcement;
+import org.hopproof.router.facts.FilteringRouter.OtherRoutes;
 import org.hopproof.router.facts.LeakGroup.Source;
+import org.hopproof.router.facts.RouteFilter.KeptRoute;
 import org.jspecify.annotations.Nullable;
 
 /** What a {@link FilteringRouter} showed of its leaks at one time, and what the filter meant for them. Immutable. */
@@ -31,6 +34,10 @@ public final class RouterInspection {
         /** The clients of a route server have other routes, which it cannot see. */
         boolean isUnrouted() {
             return (flags & FilteringRouter.HAS_OTHER_ROUTE) == 0 && group.route().role != Role.ROUTE_SERVER_CLIENT;
+        }
+
+        boolean hasFlag(byte flag) {
+            return (flags & flag) != 0;
         }
 
         Update createUpdate() {
@@ -47,12 +54,15 @@ public final class RouterInspection {
     private final Set<Fact> facts;
     private final EnforcementRules rules;
     private final Map<Source, Set<PrefixKey>> releasedPrefixes;
+    private final Set<KeptRoute> keptRoutes;
     private final RouterEnforcement status;
+    private final int mismatchCount;
 
     /** @param releasedSources those that were over the limit before */
     public RouterInspection(
             String address,
             int missingTokenCount,
+            OtherRoutes otherRoutes,
             List<LeakGroup> groups,
             List<byte[]> flags,
             RouteFilter filter,
@@ -64,6 +74,7 @@ public final class RouterInspection {
         this.filter = filter;
         this.rules = rules;
         facts = filter.collectFacts();
+        keptRoutes = new HashSet<>(filter.keptRoutes());
         Map<Source, Set<PrefixKey>> unroutedPrefixes = new HashMap<>();
         streamRoutes()
                 .filter(route -> route.isUnrouted() && findExemption(route, rules) == null)
@@ -73,12 +84,22 @@ public final class RouterInspection {
         releasedPrefixes =
                 UnroutedLimit.findReleasedPrefixes(unroutedPrefixes, rules.getMaxUnroutedPrefixes(), releasedSources);
         int[] counts = new int[Action.values().length];
-        streamRoutes().forEach(route -> counts[findAction(route).ordinal()]++);
+        int wronglyDeniedCount = otherRoutes.taggedCount();
+        int wronglyAcceptedCount = 0;
+        for (Iterator<Route> routes = streamRoutes().iterator(); routes.hasNext(); ) {
+            Route route = routes.next();
+            Action action = findAction(route);
+            counts[action.ordinal()]++;
+            wronglyDeniedCount += route.hasFlag(FilteringRouter.TAGGED) && isLeftInUse(action) ? 1 : 0;
+            wronglyAcceptedCount += action == Action.STILL_IN_USE && !isKept(route) ? 1 : 0;
+        }
+        mismatchCount = wronglyDeniedCount + wronglyAcceptedCount;
         int exemptCount = counts[Action.EXEMPT.ordinal()];
         status = RouterEnforcement.createForFilter(
                 address,
                 rules.getRouterMode(address),
                 IntStream.of(counts).sum() - exemptCount,
+                otherRoutes.malformedCount(),
                 exemptCount,
                 (int) unroutedPrefixes.values().stream()
                         .flatMap(Set::stream)
@@ -86,7 +107,22 @@ public final class RouterInspection {
                         .count(),
                 !releasedPrefixes.isEmpty(),
                 missingTokenCount,
-                counts[Action.STILL_IN_USE.ordinal()] + counts[Action.NOT_IN_FILTER.ordinal()]);
+                counts[Action.STILL_IN_USE.ordinal()] + counts[Action.NOT_IN_FILTER.ordinal()],
+                wronglyDeniedCount);
+    }
+
+    private static boolean isLeftInUse(Action action) {
+        return action == Action.EXEMPT || action == Action.OVER_LIMIT || action == Action.WOULD_REJECT;
+    }
+
+    /** The limit of one router keeps a route at all of them. */
+    private boolean isKept(Route route) {
+        return keptRoutes.contains(new KeptRoute(route.prefix, route.group.getFirstAsn()));
+    }
+
+    /** Returns the number of routes that show that the router has not applied the filter for its mode. */
+    public int getMismatchCount() {
+        return mismatchCount;
     }
 
     /** Asks {@code router} for the flags of {@code groups}, a slice at a time. */
@@ -149,6 +185,8 @@ public final class RouterInspection {
     }
 
     public RejectedRoute createReport(Route route, int index) {
+        // The tag shows what the router does, whatever the mode, an exemption or the limit intends.
+        boolean isDenied = route.hasFlag(FilteringRouter.TAGGED) && !route.hasFlag(FilteringRouter.ACCEPTED);
         return RejectedRoute.create(
                 address,
                 index,
@@ -156,7 +194,7 @@ public final class RouterInspection {
                 true,
                 !filter.isFresh(),
                 route.group.leaker(),
-                findAction(route),
+                isDenied ? Action.REJECTED : findAction(route),
                 findExemption(route, rules),
                 route.isUnrouted());
     }

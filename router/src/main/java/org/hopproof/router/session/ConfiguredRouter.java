@@ -66,10 +66,10 @@ public final class ConfiguredRouter {
         }
     }
 
+    /** A router that has lost power begins a session while its earlier one still counts as established. */
     synchronized void addEstablishedSession() {
-        if (establishedCount++ == 0) {
-            since = Instant.now();
-        }
+        establishedCount++;
+        since = Instant.now();
     }
 
     synchronized void removeConnection(RouterConnection connection, boolean wasEstablished) {

@@ -25,6 +25,15 @@ record InspectedRouter(ConfiguredRouter router, RouterConnection connection) imp
     }
 
     @Override
+    public CompletableFuture<OtherRoutes> inspectOtherRoutes() {
+        return CompletableFuture.supplyAsync(
+                () -> connection.isClosed()
+                        ? OtherRoutes.NONE
+                        : connection.createInspector().inspectOtherRoutes(),
+                router.context.getEventLoop());
+    }
+
+    @Override
     public CompletableFuture<List<byte[]>> inspectRoutes(List<LeakGroup> groups) {
         return CompletableFuture.supplyAsync(
                 () -> {

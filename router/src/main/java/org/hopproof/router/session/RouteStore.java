@@ -3,6 +3,8 @@ package org.hopproof.router.session;
 import static org.hopproof.router.session.AttributeSets.ABSENT;
 
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import java.util.BitSet;
+import java.util.stream.IntStream;
 import org.hopproof.core.path.Update;
 import org.jspecify.annotations.Nullable;
 
@@ -70,6 +72,15 @@ public final class RouteStore {
 
     /** By index, the number of withdrawals that a partition has not applied yet. */
     private final Int2IntOpenHashMap withdrawalCounts = new Int2IntOpenHashMap(0);
+
+    /** The routes that the router shows with the tag of its import filter. */
+    private final BitSet taggedIndices = new BitSet(0);
+
+    /** The routes whose last verdict rejects them or has not evaluated them. Valid only for {@link #DECIDED} routes. */
+    private final BitSet suspectIndices = new BitSet(0);
+
+    /** Those of {@link #suspectIndices} with a malformed path. */
+    private final BitSet malformedIndices = new BitSet(0);
 
     /** The route ids that the partitions may hold. */
     private int routeIdCount;
@@ -163,6 +174,31 @@ public final class RouteStore {
         return getState(words.get(index)) >= PENDING;
     }
 
+    /** Must follow each announcement, since an index keeps the value of its earlier route. */
+    public void setTagged(int index, boolean isTagged) {
+        taggedIndices.set(index, isTagged);
+    }
+
+    public boolean isTagged(int index) {
+        return taggedIndices.get(index);
+    }
+
+    /** Returns the number of tagged routes that the node has evaluated without finding a leak. */
+    public int countTaggedNonLeaks() {
+        BitSet indices = (BitSet) taggedIndices.clone();
+        indices.andNot(suspectIndices);
+        return (int) indices.stream().filter(this::isDecided).count();
+    }
+
+    /** Returns the indices of the untagged routes with a malformed path. */
+    public IntStream streamMalformedRoutes() {
+        return malformedIndices.stream().filter(index -> isDecided(index) && !isTagged(index));
+    }
+
+    private boolean isDecided(int index) {
+        return getState(words.get(index)) == DECIDED;
+    }
+
     /** Ends the verdicts for {@code index}, which stays reserved until {@link #removeRoute}. */
     public void unwatchRoute(int index) {
         long word = words.get(index);
@@ -214,6 +250,8 @@ public final class RouteStore {
         if (state == PENDING_ON_NEW_PATH && code != RouteVerdict.MALFORMED && code != RouteVerdict.NOT_EVALUATED) {
             sets.setTemplate(getWatchedSetId(index), getHandle(word));
         }
+        suspectIndices.set(index, code != RouteVerdict.VALID && code != RouteVerdict.UNKNOWN);
+        malformedIndices.set(index, code == RouteVerdict.MALFORMED);
         owner.onVerdict(index, code, leaker, state != DECIDED);
     }
 

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param protocol {@code bgp} or {@code bmp}
  * @param asn the network that the router belongs to
- * @param since when {@code isEstablished} last changed, or else when the listener started
+ * @param since when the newest session began or the last one ended, or else when the listener started
  * @param lostSessionCount the established sessions that have ended since the listener started
  * @param firstAsMismatchCount the BMP updates since then that got no verdict, because their first AS is not the peer
  * @param memoryResetCount the sessions since then that the node has closed, because its routers' tables were at their limit

@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -18,16 +19,20 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Queue;
 import java.util.Random;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.hopproof.core.path.NormalizedPath;
 import org.hopproof.core.path.Role;
 import org.hopproof.core.path.Update;
+import org.hopproof.core.verdict.Reason;
+import org.hopproof.core.verdict.Result;
 import org.hopproof.core.verdict.Verdict;
 import org.hopproof.formats.bgp.Family;
 import org.hopproof.formats.bgp.OpenMessage;
 import org.hopproof.formats.bgp.TestMessages;
 import org.hopproof.formats.text.PrefixText;
 import org.hopproof.net.KnownIssue;
+import org.hopproof.net.Polling;
 import org.hopproof.router.facts.FilteringRouter;
 import org.hopproof.router.session.ConfiguredRouter;
 import org.hopproof.router.session.ManualVerifier;
@@ -191,7 +196,66 @@ class BmpSessionTest {
         sendUpdate(POST_POLICY, CUSTOMER, encodeUpdate(PREFIX, "", ""));
         assertThat(inspectCustomersLeak()).isEqualTo(FilteringRouter.DENIED);
         sendUpdate(0, 64501, encodeUpdate("", encodePath(64501), "08c0"));
+        assertThat(inspectCustomersLeak())
+                .as("the import policy has denied the covering route")
+                .isEqualTo(FilteringRouter.DENIED);
+        sendUpdate(POST_POLICY, 64501, encodeUpdate("", encodePath(64501), "08c0"));
         assertThat(inspectCustomersLeak()).isEqualTo(FilteringRouter.DENIED | FilteringRouter.HAS_OTHER_ROUTE);
+    }
+
+    @Test
+    void takesAnyReceivedRouteForAnAlternativeIfTheRouterShowsNoImportPolicy() {
+        sendUpdate(0, CUSTOMER, encodeUpdate("", encodePath(CUSTOMER, 64500), PREFIX));
+        sendUpdate(0, 64501, encodeUpdate("", encodePath(64501), "08c0"));
+        assertThat(inspectCustomersLeak()).isEqualTo(FilteringRouter.HAS_OTHER_ROUTE);
+    }
+
+    /** A route's origin selects its verdict: 1 is valid, 2 a leak and 3 malformed. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void countsTheTaggedValidRoutesAndTheUntaggedMalformedOnes(boolean hasPrePolicy) {
+        Random random = new Random(1);
+        int[] origins = new int[12];
+        boolean[] tags = new boolean[origins.length];
+        for (int step = 0; step < 2000; step++) {
+            int number = random.nextInt(origins.length);
+            origins[number] = random.nextInt(4);
+            tags[number] = random.nextBoolean();
+            String prefix = "180a00%02x".formatted(number);
+            for (int flags : random.nextBoolean() ? new int[] {0, POST_POLICY} : new int[] {POST_POLICY, 0}) {
+                String attributes = encodePath(CUSTOMER, origins[number])
+                        + (flags == POST_POLICY && tags[number] ? TestMessages.encodeCommunities(ASN, 7909, 13) : "");
+                if (flags == POST_POLICY || hasPrePolicy) {
+                    sendUpdate(
+                            flags,
+                            CUSTOMER,
+                            origins[number] == 0 ? encodeUpdate(prefix, "", "") : encodeUpdate("", attributes, prefix));
+                }
+            }
+            verifier.reportVerdicts(route -> {
+                Result result = ManualVerifier.createResult(
+                        List.of(Verdict.VALID, Verdict.INVALID, Verdict.REFUSED).get(route.path[1] - 1));
+                result.reason = route.path[1] == 3 ? Reason.MALFORMED_PATH : result.reason;
+                return result;
+            });
+            assertThat(firstSession.createInspector().inspectOtherRoutes())
+                    .as("step %d", step)
+                    .isEqualTo(new FilteringRouter.OtherRoutes(
+                            (int) IntStream.range(0, origins.length)
+                                    .filter(index -> origins[index] == 1 && tags[index])
+                                    .count(),
+                            (int) IntStream.range(0, origins.length)
+                                    .filter(index -> origins[index] == 3 && !tags[index])
+                                    .count()));
+        }
+    }
+
+    @Test
+    void aSessionBesideAHalfOpenOneChangesTheRoutersStartTime() throws Exception {
+        Instant firstStart = router.getStatus().since();
+        Polling.waitUntil(Instant::now, firstStart::isBefore);
+        new EmbeddedChannel(new BmpSession(firstSession.settings, router).getChannelHandler());
+        assertThat(router.getStatus().since()).isAfter(firstStart);
     }
 
     @Test

@@ -5,6 +5,7 @@ import static org.hopproof.router.facts.FactTableTest.createGroup;
 import static org.hopproof.router.facts.FactTableTest.createPrefixes;
 import static org.hopproof.router.facts.FilteringRouter.ACCEPTED;
 import static org.hopproof.router.facts.FilteringRouter.DENIED;
+import static org.hopproof.router.facts.FilteringRouter.TAGGED;
 
 import java.util.List;
 import java.util.Map;
@@ -13,7 +14,9 @@ import org.hopproof.core.path.Role;
 import org.hopproof.router.enforcement.EnforcementRules;
 import org.hopproof.router.enforcement.Mode;
 import org.hopproof.router.enforcement.RejectedRoute.Action;
+import org.hopproof.router.facts.FilteringRouter.OtherRoutes;
 import org.hopproof.router.facts.LeakGroup.Source;
+import org.hopproof.router.facts.RouteFilter.KeptRoute;
 import org.junit.jupiter.api.Test;
 
 class RouterInspectionTest {
@@ -30,6 +33,7 @@ class RouterInspectionTest {
         return new RouterInspection(
                 "192.0.2.1",
                 0,
+                OtherRoutes.NONE,
                 List.of(group),
                 List.of(new byte[group.prefixes().size()]),
                 RouteFilter.EMPTY,
@@ -46,16 +50,64 @@ class RouterInspectionTest {
         RouteFilter filter = new RouteFilter(true, List.of(filtered.proof().pattern()), List.of());
 
         RouterInspection inspection =
-                new RouterInspection("192.0.2.1", 0, groups, flags, filter, LIMIT_OF_10, Set.of());
+                new RouterInspection("192.0.2.1", 0, OtherRoutes.NONE, groups, flags, filter, LIMIT_OF_10, Set.of());
         assertThat(listActions(inspection))
                 .containsExactly(
                         Action.REJECTED, Action.STILL_IN_USE, Action.UNCONFIRMED, Action.NOT_IN_FILTER, Action.EXEMPT);
         assertThat(inspection.getStatus().unfilteredCount()).isEqualTo(2);
 
         EnforcementRules reportOnly = new EnforcementRules(Mode.REPORT_ONLY, Map.of(), 10, List.of());
-        inspection = new RouterInspection("192.0.2.1", 0, groups, flags, filter, reportOnly, Set.of());
+        inspection =
+                new RouterInspection("192.0.2.1", 0, OtherRoutes.NONE, groups, flags, filter, reportOnly, Set.of());
         assertThat(listActions(inspection)).containsOnly(Action.WOULD_REJECT);
         assertThat(inspection.getStatus().unfilteredCount()).isZero();
+    }
+
+    /** Covers each mode, each thing that a router can show, and each intent for a leak. */
+    @Test
+    void aLeakIsAMismatchExactlyIfItsTagDiffersFromTheFilter() {
+        LeakGroup leak = createGroup(1, createPrefixes(0, 1), 2, 3, 4);
+        LeakGroup exemptLeak = createGroup(1, createPrefixes(0, 1), 2, 3, 9);
+        List<KeptRoute> keptRoutes = List.of(new KeptRoute(leak.prefixes().get(0), leak.getFirstAsn()));
+        for (Mode mode : List.of(Mode.ENFORCE, Mode.REPORT_ONLY)) {
+            for (byte flags : new byte[] {0, ACCEPTED, DENIED, DENIED | TAGGED}) {
+                for (LeakGroup group : List.of(leak, exemptLeak)) {
+                    boolean isExempt = group.equals(exemptLeak);
+                    RouterInspection inspection = new RouterInspection(
+                            "192.0.2.1",
+                            0,
+                            OtherRoutes.NONE,
+                            List.of(group),
+                            List.of(new byte[] {flags}),
+                            new RouteFilter(true, List.of(leak.proof().pattern()), isExempt ? keptRoutes : List.of()),
+                            mode == Mode.ENFORCE || isExempt
+                                    ? LIMIT_OF_10
+                                    : new EnforcementRules(mode, Map.of(), 10, List.of()),
+                            Set.of());
+                    boolean isToBeDenied = mode == Mode.ENFORCE && !isExempt;
+                    boolean isTagged = (flags & TAGGED) != 0;
+                    String description = mode + ", flags " + flags + ", exempt " + isExempt;
+                    assertThat(inspection.getMismatchCount())
+                            .as(description)
+                            .isEqualTo((isToBeDenied ? flags == ACCEPTED : isTagged) ? 1 : 0);
+                    assertThat(inspection.getStatus().wronglyDeniedCount())
+                            .as(description)
+                            .isEqualTo(isTagged && !isToBeDenied ? 1 : 0);
+                    assertThat(listActions(inspection).get(0) == Action.REJECTED)
+                            .as(description)
+                            .isEqualTo(isTagged || (isToBeDenied && flags == DENIED));
+                }
+            }
+        }
+    }
+
+    @Test
+    void aTaggedRouteWithoutALeakIsAMismatch() {
+        RouterInspection inspection = new RouterInspection(
+                "192.0.2.1", 0, new OtherRoutes(3, 2), List.of(), List.of(), RouteFilter.EMPTY, LIMIT_OF_10, Set.of());
+        assertThat(inspection.getMismatchCount()).isEqualTo(3);
+        assertThat(inspection.getStatus().wronglyDeniedCount()).isEqualTo(3);
+        assertThat(inspection.getStatus().malformedCount()).isEqualTo(2);
     }
 
     @Test
