@@ -110,12 +110,20 @@ groups:
           summary: "A router of {{ $labels.instance }} still accepts leaks that its import filter should deny"
           description: Run "hopproof enforcement routes". Check the router's RTR session, or the watcher that loads its filter.
 
+      - alert: HopproofRouteWronglyDenied
+        expr: hopproof_wrongly_denied_routes > 0
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "The import filter of a router of {{ $labels.instance }} denies routes that it should accept"
+          description: Run "hopproof status". Check the router's RTR session, or the watcher that loads its filter.
+
       - alert: HopproofMalformedRoutes
         expr: hopproof_malformed_routes > 0
         labels: {severity: warning}
         annotations:
           summary: "The routers of {{ $labels.instance }} have routes with a malformed path, such as an AS_SET"
-          description: They are rejected like leaks. Run "hopproof enforcement routes", and exempt them or filter them on import.
+          description: An import filter leaves them in use, so deny them in your own policy. Rejections remove them; run "hopproof enforcement routes", and exempt those that you need.
 
       - alert: HopproofRoutesLackOwnToken
         expr: hopproof_routes_without_own_token > 0

@@ -221,6 +221,20 @@ tests:
               summary: "A router of a still accepts leaks that its import filter should deny"
               description: Run "hopproof enforcement routes". Check the router's RTR session, or the watcher that loads its filter.
 
+  - name: HopproofRouteWronglyDenied
+    interval: 1m
+    input_series:
+      - {series: 'hopproof_wrongly_denied_routes{instance="a"}', values: 1x5}
+      - {series: 'hopproof_wrongly_denied_routes{instance="b"}', values: 0 0 0 1 0 0}
+    alert_rule_test:
+      - eval_time: 3m
+        alertname: HopproofRouteWronglyDenied
+        exp_alerts:
+          - exp_labels: {instance: a, severity: critical}
+            exp_annotations:
+              summary: "The import filter of a router of a denies routes that it should accept"
+              description: Run "hopproof status". Check the router's RTR session, or the watcher that loads its filter.
+
   - name: HopproofMalformedRoutes
     interval: 1m
     input_series:
@@ -233,7 +247,7 @@ tests:
           - exp_labels: {instance: a, severity: warning}
             exp_annotations:
               summary: "The routers of a have routes with a malformed path, such as an AS_SET"
-              description: They are rejected like leaks. Run "hopproof enforcement routes", and exempt them or filter them on import.
+              description: An import filter leaves them in use, so deny them in your own policy. Rejections remove them; run "hopproof enforcement routes", and exempt those that you need.
 
   - name: HopproofRoutesLackOwnToken
     interval: 1m

@@ -174,13 +174,15 @@ class FilterRepairTest {
                         profile.hostFingerprint(),
                         "revoked")
                 .save(directory.resolve("router.toml"));
-        String options = "--format bird --profile router.toml --output bird-rtr.conf --exec '" + RELOAD_BIRD + "'";
+        String options = "--format bird --profile router.toml --output '%s' --exec '%s'"
+                .formatted(directory.resolve("bird-rtr.conf"), RELOAD_BIRD);
         String watcherPid = RouterLab.runCommand(
                         lab.namespace,
                         readUnitCommand("ExecStart", options) + " >watcher.log 2>&1 </dev/null 3>&- & echo $!")
                 .strip();
         lab.namespace.waitForOutput("cat watcher.log", "refuses its credential");
         profile.save(directory.resolve("router.toml"));
+        lab.namespace.waitForOutput("cat watcher.log", "Reconfigur");
         lab.waitForActions(Map.of("rejected", 1L));
 
         lab.namespace.stopProgram(watcherPid, "KILL");
