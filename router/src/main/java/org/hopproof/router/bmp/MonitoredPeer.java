@@ -167,9 +167,9 @@ final class MonitoredPeer {
         RouteStore store = getStore(family);
         store.setTagged(
                 index,
-                isLocRib || isWatched(family, true)
+                (isLocRib || isWatched(family, true))
                         ? store.getSets().getKind(store.getSetId(index)) == DENIED
-                        : acceptedPrefixes.isTagged(route) && !hasAddPath(family));
+                        : (acceptedPrefixes.isTagged(route) && !hasAddPath(family)));
     }
 
     boolean hasAddPath(Family family) {

@@ -90,8 +90,8 @@ public final class RouterInspection {
             Route route = routes.next();
             Action action = findAction(route);
             counts[action.ordinal()]++;
-            wronglyDeniedCount += route.hasFlag(FilteringRouter.TAGGED) && isLeftInUse(action) ? 1 : 0;
-            wronglyAcceptedCount += action == Action.STILL_IN_USE && !isKept(route) ? 1 : 0;
+            wronglyDeniedCount += (route.hasFlag(FilteringRouter.TAGGED) && isLeftInUse(action)) ? 1 : 0;
+            wronglyAcceptedCount += (action == Action.STILL_IN_USE && !isKept(route)) ? 1 : 0;
         }
         mismatchCount = wronglyDeniedCount + wronglyAcceptedCount;
         int exemptCount = counts[Action.EXEMPT.ordinal()];

@@ -224,7 +224,7 @@ class BmpSessionTest {
             String prefix = "180a00%02x".formatted(number);
             for (int flags : random.nextBoolean() ? new int[] {0, POST_POLICY} : new int[] {POST_POLICY, 0}) {
                 String attributes = encodePath(CUSTOMER, origins[number])
-                        + (flags == POST_POLICY && tags[number] ? TestMessages.encodeCommunities(ASN, 7909, 13) : "");
+                        + ((flags == POST_POLICY && tags[number]) ? TestMessages.encodeCommunities(ASN, 7909, 13) : "");
                 if (flags == POST_POLICY || hasPrePolicy) {
                     sendUpdate(
                             flags,

@@ -80,7 +80,7 @@ class RouterInspectionTest {
                             List.of(group),
                             List.of(new byte[] {flags}),
                             new RouteFilter(true, List.of(leak.proof().pattern()), isExempt ? keptRoutes : List.of()),
-                            mode == Mode.ENFORCE || isExempt
+                            (mode == Mode.ENFORCE || isExempt)
                                     ? LIMIT_OF_10
                                     : new EnforcementRules(mode, Map.of(), 10, List.of()),
                             Set.of());
@@ -92,7 +92,7 @@ class RouterInspectionTest {
                             .isEqualTo((isToBeDenied ? flags == ACCEPTED : isTagged) ? 1 : 0);
                     assertThat(inspection.getStatus().wronglyDeniedCount())
                             .as(description)
-                            .isEqualTo(isTagged && !isToBeDenied ? 1 : 0);
+                            .isEqualTo((isTagged && !isToBeDenied) ? 1 : 0);
                     assertThat(listActions(inspection).get(0) == Action.REJECTED)
                             .as(description)
                             .isEqualTo(isTagged || (isToBeDenied && flags == DENIED));
