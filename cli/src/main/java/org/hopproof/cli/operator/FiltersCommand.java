@@ -17,7 +17,6 @@ import java.util.concurrent.ExecutorCompletionService;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
 import org.hopproof.cli.TargetOptions;
 import org.hopproof.core.BadInputException;
@@ -121,13 +120,13 @@ final class FiltersCommand implements Callable<Integer> {
 
     /** A rotation rewrites the profile, so it is read again after each failed request. */
     private FilterWatcher.Host createHost(int hostIndex, ClientProfile firstProfile) {
-        AtomicReference<ClientProfile> profile = new AtomicReference<>(firstProfile);
+        ClientProfile[] profile = {firstProfile};
         return knownVersion -> {
             try {
-                return new ApiClient(profile.get(), REQUEST_TIMEOUT).get(formatPath(knownVersion), Report.class);
+                return new ApiClient(profile[0], REQUEST_TIMEOUT).get(formatPath(knownVersion), Report.class);
             } catch (IOException e) {
                 try {
-                    profile.set(target.loadAllProfiles().get(hostIndex));
+                    profile[0] = target.loadAllProfiles().get(hostIndex);
                 } catch (IOException | BadInputException unreadable) {
                     throw new IOException(e.getMessage() + "; " + unreadable.getMessage(), e);
                 }
