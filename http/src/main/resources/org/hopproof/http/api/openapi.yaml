@@ -707,6 +707,7 @@ components:
         inheriting_aggregate: {type: string, nullable: true, description: An as-set aggregate without its route map. Leaks inside it stay in use.}
         suppresses_fib_pending: {type: boolean, description: Prefixes with only rejected routes keep them.}
         unfiltered_count: {type: integer, description: The leaks that an import filter should deny and does not.}
+        wrongly_denied_count: {type: integer, description: The routes that an import filter denies and should not.}
     Filter:
       type: object
       properties:
@@ -715,6 +716,7 @@ components:
         pattern_count: {type: integer}
         kept_route_count: {type: integer}
         connected_since: {type: string, nullable: true, description: When the router last began a session. It may have lost its filter then}
+        mismatch_count: {type: integer, description: The routes that the router denies or accepts contrary to this filter}
         configuration: {type: string}
     RejectedRoutes:
       type: object
