@@ -1,5 +1,6 @@
 package org.hopproof.verifier;
 
+import org.hopproof.net.KnownIssue;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.hopproof.verifier.SimulatedFederation.createTaggedPath;
 
@@ -131,6 +132,39 @@ class LinkTokenTest extends SimulationTestBase {
         assertThat(operator.verifyUpdate(createPath(PEERING_PATH)).verdict).isEqualTo(Verdict.VALID);
         // No route needed an answer of WEST or EAST about LEAKER.
         assertThat(operator.verifyUpdate(createPath(LEAKED_PATH)).verdict).isEqualTo(Verdict.INVALID);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true, 1", "true, 3", "true, 9", "false, 1", "false, 3", "false, 9"})
+    void refusedTokensDoNotDisplaceTheRememberedOne(boolean isForgedFirst, int forgedTokenCount) {
+        exhaustBudgets();
+        Update forged = createPath(LEAKED_PATH);
+        attachForgedTokens(forged, forgedTokenCount);
+        if (isForgedFirst) {
+            assertThat(router.verifyUpdate(forged).leakProven).isFalse();
+        }
+        announceLinksOfLeak();
+        router.verifyUpdate(forged);
+        assertThat(router.verifyUpdate(createPath(LEAKED_PATH)).leakProven).isTrue();
+    }
+
+    /** The forged route is valid without an answer of WEST, which so never refuses its token. */
+    @Test
+    @KnownIssue
+    void untestedTokenDoesNotDisplaceALaterOne() {
+        federation.provers.get(WEST).behavior = Behavior.EXHAUSTED;
+        Update forged = createPath(WEST, LEAKER);
+        LinkTokens.attachToken(forged, WEST, LinkTokens.IMPORT_MARKER, 1);
+        router.verifyUpdate(forged);
+        federation.commitAgain(LEAKER);
+        announceLinksOfLeak();
+        assertThat(router.verifyUpdate(createPath(LEAKED_PATH)).verdict).isEqualTo(Verdict.INVALID);
+    }
+
+    private void announceLinksOfLeak() {
+        router.announceRoute(1, createTaggedPath(PEERING_PATH));
+        router.announceRoute(2, createTaggedPath(WEST, LEAKER));
+        router.announceRoute(3, createTaggedPath(EAST, LEAKER));
     }
 
     @Test

@@ -398,13 +398,29 @@ public final class AnswerCache {
         }
     }
 
-    /** Keeps a positive {@code token} for paths that carry none, unless {@code end} has a token or has refused one. */
+    /** Keeps a positive {@code token} for paths that carry none, unless {@code end} has a token or has just refused this one. */
     public void offerLinkToken(int end, long token) {
         long[] entries = table;
         long state = entries[getStateIndex(end)];
-        if (token > 0 && details.offerToken(getDetailsId(end, state), token)) {
+        int id = getDetailsId(end, state);
+        if (token > 0
+                && details.getToken(id) == 0
+                && (details.getTokenHash(id) == 0 || details.getTokenHash(id) != hashToken(token))) {
+            details.setToken(id, token);
             entries[getStateIndex(end)] = state | shiftFlags(end, HAS_LINK_TOKEN);
         }
+    }
+
+    /** Forgets the link token of {@code end} if it was the only candidate of the refused question with {@code tokenHash}. */
+    public void forgetLinkToken(int end, int tokenHash) {
+        if (hasFlag(end, HAS_LINK_TOKEN) && hashToken(getLinkToken(end)) == tokenHash) {
+            setAnswerToken(end, 0);
+        }
+    }
+
+    /** Returns the hash of a question whose only candidate is {@code token}. */
+    private static int hashToken(long token) {
+        return (int) SecretHash.finishHash(SecretHash.addWord(0, token)) | 1;
     }
 
     /** Keeps {@code token}, which has opened a sealed answer, in place of any other token of {@code end}. */

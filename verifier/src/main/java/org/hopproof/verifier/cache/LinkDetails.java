@@ -117,15 +117,6 @@ final class LinkDetails {
         return (int) (getPage(id)[getOffset(id) + HASHES] >> 32);
     }
 
-    /** Stores {@code token}, and returns true, if the end has neither a token nor a token hash. */
-    boolean offerToken(int id, long token) {
-        boolean isAccepted = (getToken(id) | getTokenHash(id)) == 0;
-        if (isAccepted) {
-            setToken(id, token);
-        }
-        return isAccepted;
-    }
-
     void setTokenHash(int id, int hash) {
         setHashes(id, hash, getLookupHash(id));
     }

@@ -154,8 +154,7 @@ final class OutcomeWriter {
         }
         if (isRefused && question.tokenCount > 0) {
             question.tokenCount = 0;
-            // A remembered link token that was refused is forgotten.
-            cache.setAnswerToken(end, cache.getAnswerToken(end));
+            cache.forgetLinkToken(end, question.tokenHash);
             if (isCurrent && !cache.hasFlag(end, AnswerCache.ASKING) && repeater.repeatQuestion(question, end)) {
                 questions.freeSlot(question, question.getOwner());
                 return;
