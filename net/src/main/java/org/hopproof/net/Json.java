@@ -25,7 +25,10 @@ import java.io.IOException;
 import java.nio.charset.CharacterCodingException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Optional;
 import java.util.Set;
+import java.util.function.Function;
+import java.util.function.IntPredicate;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -86,7 +89,8 @@ public final class Json {
         } catch (CharacterCodingException e) {
             throw new BadInputException(file + " is not UTF-8 text; save it as UTF-8", e);
         } catch (JacksonException e) {
-            throw new BadInputException(file + ": " + describeError(e, text), e);
+            // The exception is left out, because its message quotes the file.
+            throw new BadInputException(file + ": " + describeErrorWithoutValues(e, text));
         }
     }
 
@@ -117,21 +121,24 @@ public final class Json {
         return root;
     }
 
-    /** Returns the cause of {@code error}, and for JSON's syntax the field, without the parser's own terms. */
-    public static String describeCause(JacksonException error) {
+    static Optional<String> findScalarCause(JacksonException error) {
         if (error instanceof MismatchedInputException mismatch
                 && mismatch.getTargetType() != null
                 && INTEGER_TYPES.contains(mismatch.getTargetType())) {
-            return "expected an integer, without a decimal point, separator or unit";
+            return Optional.of("expected an integer, without a decimal point, separator or unit");
         }
         if (error instanceof MismatchedInputException mismatch
                 && (mismatch.getTargetType() == boolean.class || mismatch.getTargetType() == Boolean.class)) {
-            return "expected true or false";
+            return Optional.of("expected true or false");
         }
-        String message = String.valueOf(error.getOriginalMessage());
-        if (message.startsWith("Cannot coerce empty String")) {
-            return "the value is empty";
-        }
+        return String.valueOf(error.getOriginalMessage()).startsWith("Cannot coerce empty String")
+                ? Optional.of("the value is empty")
+                : Optional.empty();
+    }
+
+    /** Returns the cause of {@code error}, and for JSON's syntax the field, without the parser's own terms. */
+    public static String describeCause(JacksonException error) {
+        String message = findScalarCause(error).orElse(String.valueOf(error.getOriginalMessage()));
         if (!(error instanceof JsonParseException syntax)
                 || syntax.getProcessor() == null
                 || error instanceof TomlStreamReadException
@@ -150,35 +157,62 @@ public final class Json {
 
     /** As {@link #describeError(JacksonException)}, and names the token of {@code text} at a TOML syntax error. */
     public static String describeError(JacksonException error, String text) {
-        JsonLocation location = error.getLocation();
-        if (!(error instanceof TomlStreamReadException) || location == null || location.getLineNr() < 1) {
-            return describeError(error);
-        }
-        String line = text.lines().skip(location.getLineNr() - 1L).findFirst().orElse("");
         return describeError(error)
-                + TOKEN.matcher(line)
-                        .results()
-                        .filter(token -> token.end() >= location.getColumnNr())
-                        .findFirst()
-                        .map(token -> describeToken(token.group()))
+                + findToken(error, text)
+                        .map(MatchResult::group)
+                        .map(token -> describeToken(
+                                token,
+                                token.length() > MAX_QUOTED_TOKEN_LENGTH ? "" : " at '" + token + "'",
+                                code -> true))
                         .orElse("");
     }
 
-    private static String describeToken(String token) {
-        String quoted = token.length() > MAX_QUOTED_TOKEN_LENGTH ? "" : " at '" + token + "'";
+    /** For a {@code text} that may hold secrets: names the position and the cause of {@code error}, and quotes no value. */
+    public static String describeErrorWithoutValues(JacksonException error, String text) {
+        return describeError(error, FileErrors::describeCause)
+                + findToken(error, text)
+                        .map(token -> describeToken(
+                                token.group(),
+                                " in the text at column " + (token.start() + 1),
+                                code -> !Character.isLetterOrDigit(code)))
+                        .orElse("");
+    }
+
+    private static Optional<MatchResult> findToken(JacksonException error, String text) {
+        JsonLocation location = error.getLocation();
+        if (!(error instanceof TomlStreamReadException) || location == null || location.getLineNr() < 1) {
+            return Optional.empty();
+        }
+        String line = text.lines().skip(location.getLineNr() - 1L).findFirst().orElse("");
+        return TOKEN.matcher(line)
+                .results()
+                .filter(token -> token.end() >= location.getColumnNr())
+                .findFirst();
+    }
+
+    /** @param isNamed which characters outside ASCII may be named */
+    private static String describeToken(String token, String quoted, IntPredicate isNamed) {
         if (token.startsWith("//") || token.startsWith("/*") || token.startsWith(";")) {
             return quoted + " (a comment in TOML starts with #)";
         }
         return quoted
                 + token.codePoints()
                         .filter(code -> code < ' ' || code > '~')
+                        .filter(isNamed)
                         .mapToObj(code -> ", which holds U+%04X %s".formatted(code, Character.getName(code)))
                         .findFirst()
-                        .orElse(" (text values need straight quotes)");
+                        .orElse(
+                                token.contains("\\")
+                                        ? " (text with a backslash needs single quotes)"
+                                        : " (text values need straight quotes)");
     }
 
-    /** Returns the field, the line and the cause of {@code error}, without quoting the input. */
+    /** Returns the field, the line and the cause of {@code error}. */
     public static String describeError(JacksonException error) {
+        return describeError(error, Json::describeCause);
+    }
+
+    private static String describeError(JacksonException error, Function<JacksonException, String> causeFormatter) {
         if (error instanceof UnrecognizedPropertyException unknown) {
             return "unknown field '" + unknown.getPropertyName() + "'; the fields here are "
                     + unknown.getKnownPropertyIds().stream()
@@ -195,7 +229,9 @@ public final class Json {
             text.append("line ").append(error.getLocation().getLineNr()).append(": ");
         }
         return text.append(
-                        error.getCause() instanceof BadInputException cause ? cause.getMessage() : describeCause(error))
+                        error.getCause() instanceof BadInputException cause
+                                ? cause.getMessage()
+                                : causeFormatter.apply(error))
                 .toString();
     }
 }

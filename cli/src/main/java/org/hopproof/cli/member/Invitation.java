@@ -61,7 +61,7 @@ record Invitation(
         try {
             return Json.TOML.readValue(config, NodeConfig.class);
         } catch (JacksonException e) {
-            throw new BadInputException("the invitation's config: " + Json.describeError(e), e);
+            throw new BadInputException("the invitation's config: " + Json.describeErrorWithoutValues(e, config));
         }
     }
 

@@ -27,8 +27,7 @@ public final class RouterAccess {
     private void addPassword(String key, @Nullable String password) {
         InetAddress address = NetUtil.createInetAddressFromIpAddressString(key);
         if (address == null) {
-            throw new BadInputException(
-                    "passwords: '" + key + "' is not an IP address; each router needs its own entry");
+            throw new BadInputException("passwords: a key is not an IP address; each router needs its own entry");
         }
         if (!routers.contains(address)) {
             throw new BadInputException("passwords: " + key + " is not in routers");
