@@ -90,6 +90,24 @@ final class RelayChooser {
         return candidates;
     }
 
+    /**
+     * Like {@link #listReachable}, but always measures {@code current}. Another relay precedes one of those only if it is
+     * clearly nearer, so that jitter moves no host.
+     */
+    static List<Integer> rankRelays(Map<Integer, RelayRecord> relays, int[] current, Transport transport)
+            throws InterruptedException {
+        List<Integer> used = IntStream.of(current).boxed().toList();
+        List<Integer> candidates = new ArrayList<>(relays.keySet());
+        Collections.shuffle(candidates);
+        candidates.sort(Comparator.comparing(index -> !used.contains(index)));
+        Map<Integer, Long> nanos = measureCandidates(relays, candidates, new int[0], transport);
+        candidates.retainAll(nanos.keySet());
+        long nearNanos = NEAR_NANOS + nanos.values().stream().min(Long::compare).orElse(0L);
+        candidates.sort(Comparator.comparingLong(index -> Math.max(
+                nearNanos, nanos.getOrDefault(index, Long.MAX_VALUE) - (used.contains(index) ? NEAR_NANOS / 2 : 0))));
+        return candidates;
+    }
+
     private static void sortByDistance(List<Integer> candidates, Map<Integer, Long> nanos) {
         long nearNanos = NEAR_NANOS + nanos.values().stream().min(Long::compare).orElse(0L);
         candidates.sort(

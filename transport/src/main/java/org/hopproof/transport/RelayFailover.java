@@ -4,6 +4,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import org.hopproof.log.client.LogMirror;
 import org.hopproof.log.directory.Directory;
 import org.hopproof.log.directory.HostRoute;
@@ -19,6 +20,11 @@ import org.slf4j.LoggerFactory;
  */
 final class RelayFailover {
     private static final Logger LOGGER = LoggerFactory.getLogger(RelayFailover.class);
+
+    @FunctionalInterface
+    private interface Measurement {
+        List<Integer> listNearest() throws InterruptedException;
+    }
 
     private final EndpointLoop loop;
     private final PeerTable peers;
@@ -56,8 +62,19 @@ final class RelayFailover {
         if (!candidates.isEmpty()) {
             Map<Integer, RelayRecord> records = new HashMap<>(RelayChooser.listShared(directory));
             records.keySet().retainAll(candidates);
-            loop.transport.executeInBackground(() -> runSearch(current, records));
+            measureRelays(
+                    () -> RelayChooser.listReachable(records, loop.transport), nearest -> endSearch(current, nearest));
+        } else if (current.startSurvey(this::isDistant)) {
+            int[] relays = current.getRelays();
+            measureRelays(
+                    () -> RelayChooser.rankRelays(RelayChooser.listShared(directory), relays, loop.transport),
+                    current::endSurvey);
         }
+    }
+
+    private boolean isDistant(int relayIndex) {
+        RelayLinks.RelayLink link = loop.links.findLinkTo(relayIndex);
+        return link != null && link.getRoundTripMillis() > Timing.NEAR_MILLIS;
     }
 
     /** Starts over from a route that the publisher has changed by itself, as after the removal of a relay. */
@@ -78,16 +95,19 @@ final class RelayFailover {
         }
     }
 
-    private void runSearch(RelaySelector searching, Map<Integer, RelayRecord> records) {
-        List<Integer> nearest = List.of();
-        try {
-            nearest = RelayChooser.listReachable(records, loop.transport);
-        } catch (InterruptedException e) {
-            Thread.currentThread().interrupt();
-        } finally {
-            List<Integer> result = nearest;
-            loop.execute(() -> endSearch(searching, result));
-        }
+    /** Runs {@code measurement} in the background, and {@code handler} on the event loop, also after a failure. */
+    private void measureRelays(Measurement measurement, Consumer<List<Integer>> handler) {
+        loop.transport.executeInBackground(() -> {
+            List<Integer> nearest = List.of();
+            try {
+                nearest = measurement.listNearest();
+            } catch (InterruptedException e) {
+                Thread.currentThread().interrupt();
+            } finally {
+                List<Integer> result = nearest;
+                loop.execute(() -> handler.accept(result));
+            }
+        });
     }
 
     private void endSearch(RelaySelector searching, List<Integer> nearest) {

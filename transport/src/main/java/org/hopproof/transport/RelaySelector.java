@@ -21,6 +21,9 @@ import org.hopproof.relay.link.Timing;
  *   displaced  all reply, and one is a substitute return to a preferred relay that accepts connections, one at a time
  *   settled    all reply, and are preferred       nothing
  *
+ * The preferred relays are at first those of the host's route, which may be the substitutes of an earlier run. So while a relay
+ * in use is distant, surveys measure all relays, and the nearest become the preferred ones.
+ *
  * A relay that is busy is silent too, so silence counts only beyond a TimeoutMargin, unless the relay refuses connections.
  *
  * Without the return, the first relay that starts after a general outage would keep all hosts. The interval between searches
@@ -31,7 +34,7 @@ final class RelaySelector {
     private static final int SILENCE_MILLIS = Timing.REPLY_TIMEOUT_MILLIS;
     private static final int MAX_SEARCH_INTERVAL_MILLIS = 20 * AVOID_MILLIS;
 
-    private final List<Integer> preferredRelays;
+    private List<Integer> preferredRelays;
     private final int[] relays;
     private final long[] silenceMillis;
     private final boolean[] isRefusing;
@@ -44,6 +47,8 @@ final class RelaySelector {
     private long nowMillis;
     private long nextSearchMillis;
     private int searchIntervalMillis = AVOID_MILLIS;
+    private long nextSurveyMillis = AVOID_MILLIS;
+    private int surveyIntervalMillis = AVOID_MILLIS;
     private boolean isCutOff;
     private boolean isSearching;
 
@@ -125,6 +130,31 @@ final class RelaySelector {
             restartSearches(Math.min(maxMillis, 2 * searchIntervalMillis), searchIntervalMillis);
         }
         return candidates;
+    }
+
+    /** Returns whether to measure all relays now. If so, {@link #endSurvey} must follow. */
+    boolean startSurvey(IntPredicate isDistant) {
+        if (isSearching || countSilent(SILENCE_MILLIS) > 0) {
+            return false;
+        }
+        if (IntStream.of(relays).noneMatch(isDistant)) {
+            surveyIntervalMillis = AVOID_MILLIS;
+        } else if (nowMillis >= nextSurveyMillis) {
+            isSearching = true;
+            nextSurveyMillis = nowMillis + surveyIntervalMillis;
+            surveyIntervalMillis = Math.min(MAX_SEARCH_INTERVAL_MILLIS, 2 * surveyIntervalMillis);
+        }
+        return isSearching;
+    }
+
+    /** {@code nearestRelays} are those that accepted a connection, the nearest first, and those in use before their equals. */
+    void endSurvey(List<Integer> nearestRelays) {
+        isSearching = false;
+        List<Integer> nearest = nearestRelays.stream().limit(relays.length).toList();
+        // A host that has the nearest relays keeps its memory of preferred ones that are down.
+        if (nearest.size() == relays.length && !IntStream.of(relays).allMatch(nearest::contains)) {
+            preferredRelays = nearest;
+        }
     }
 
     private boolean isSearchDue() {

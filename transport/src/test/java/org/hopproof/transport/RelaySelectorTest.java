@@ -29,7 +29,11 @@ class RelaySelectorTest {
         final Random random;
         List<Integer> candidates = List.of();
         int searchCount;
+        int surveyCount;
         int outageMillis;
+
+        /** The relays from this index on are distant, the more so the higher it is. */
+        int firstDistantRelay = RELAY_COUNT;
 
         Simulation(int seed) {
             random = new Random(seed);
@@ -62,6 +66,13 @@ class RelaySelectorTest {
             candidates = selector.startSearch(
                     () -> IntStream.range(0, RELAY_COUNT).boxed().toList());
             searchCount += candidates.isEmpty() ? 0 : 1;
+            if (candidates.isEmpty() && selector.startSurvey(relay -> relay >= firstDistantRelay)) {
+                surveyCount++;
+                selector.endSurvey(IntStream.range(0, RELAY_COUNT)
+                        .filter(relay -> states[relay] != State.STOPPED)
+                        .boxed()
+                        .toList());
+            }
         }
     }
 
@@ -76,6 +87,39 @@ class RelaySelectorTest {
         Arrays.fill(simulation.states, State.RUNNING);
         assertThat(simulation.advanceTime(300_000)).isZero();
         assertThat(simulation.selector.getConfirmedRelays()).containsExactlyInAnyOrder(0, 1);
+    }
+
+    @Test
+    void hostEndsOnTheNearRelaysAfterAnyFailuresAndRestarts() {
+        for (int seed = 0; seed < 50; seed++) {
+            Simulation seeded = new Simulation(seed);
+            seeded.firstDistantRelay = 2;
+            for (int round = 0; round < 6; round++) {
+                Arrays.setAll(seeded.states, relay -> State.values()[seeded.random.nextInt(3)]);
+                seeded.states[seeded.random.nextInt(RELAY_COUNT)] = State.RUNNING;
+                seeded.advanceTime(5_000 + seeded.random.nextInt(600_000));
+                if (seeded.random.nextBoolean()) {
+                    seeded.selector = new RelaySelector(seeded.selector.getConfirmedRelays(), 0);
+                    seeded.candidates = List.of();
+                }
+            }
+            Arrays.fill(seeded.states, State.RUNNING);
+            assertThat(seeded.advanceTime(HOUR_MILLIS / 2)).isZero();
+            assertThat(seeded.selector.getConfirmedRelays())
+                    .as("the relays of seed %d", seed)
+                    .containsExactlyInAnyOrder(0, 1);
+        }
+    }
+
+    @Test
+    void hostWithOnlyDistantRelaysSurveysRarelyAndStillReplacesOneAfterThirtySeconds() {
+        simulation.firstDistantRelay = 0;
+        simulation.advanceTime(HOUR_MILLIS);
+        assertThat(simulation.surveyCount).isBetween(6, 12);
+        assertThat(simulation.searchCount).isZero();
+        simulation.states[0] = State.STOPPED;
+        simulation.advanceTime(35_000);
+        assertThat(simulation.selector.getRelays()).contains(1).doesNotContain(0);
     }
 
     @Test

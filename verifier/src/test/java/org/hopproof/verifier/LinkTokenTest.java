@@ -1,6 +1,5 @@
 package org.hopproof.verifier;
 
-import org.hopproof.net.KnownIssue;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.hopproof.verifier.SimulatedFederation.createTaggedPath;
 
@@ -15,6 +14,7 @@ import org.hopproof.core.policy.Policy;
 import org.hopproof.core.verdict.Reason;
 import org.hopproof.core.verdict.Result;
 import org.hopproof.core.verdict.Verdict;
+import org.hopproof.net.KnownIssue;
 import org.hopproof.verifier.SimulatedProver.Behavior;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
