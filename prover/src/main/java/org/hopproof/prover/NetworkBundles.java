@@ -21,7 +21,7 @@ final class NetworkBundles {
     /** How long a root that needs no relay still waits for its bundle to reach one. */
     private static final long SEND_TIMEOUT_MILLIS = 250;
 
-    /** How long a root that needs a relay waits for one, which covers two repetitions of an offer. The network's other writes wait too. */
+    /** How long a root that needs a relay waits for one, which covers two repetitions of an offer. */
     private static final long STORE_TIMEOUT_MILLIS = 10_000;
 
     /** @param isExpiring whether the bundle is under the previous token key */

@@ -17,6 +17,7 @@ import org.hopproof.prover.state.StateDriver;
 import org.hopproof.prover.state.StateStatus;
 import org.hopproof.prover.state.StateView;
 import org.hopproof.prover.state.States;
+import org.hopproof.prover.state.proto.Keys;
 import org.hopproof.prover.state.proto.NetworkState;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -51,6 +52,7 @@ final class NetworkTrees {
 
     private @Nullable CommittedPolicy current;
     private @Nullable CommittedPolicy pending;
+    private Keys pendingKeys = Keys.getDefaultInstance();
     private long pendingSinceNanos;
 
     /** The record whose customers {@link #current} has. */
@@ -102,11 +104,18 @@ final class NetworkTrees {
         return bundles.countStoringRelays(current);
     }
 
-    /** Builds the tree of a draft on the calling thread, and returns its root. */
+    /** Builds the tree of a draft on the calling thread, unless the last draft had that tree, and returns its root. */
     byte[] buildPending(NetworkState draft) {
+        synchronized (this) {
+            if (pending != null && hasRootOf(pending, draft) && pendingKeys.equals(draft.getKeys())) {
+                pendingSinceNanos = group.getClock().getMonotonicNanos();
+                return pending.getRoot();
+            }
+        }
         CommittedPolicy built = buildTree(draft, States.getKeys(draft));
         synchronized (this) {
             pending = built;
+            pendingKeys = draft.getKeys();
             pendingSinceNanos = group.getClock().getMonotonicNanos();
             update();
         }

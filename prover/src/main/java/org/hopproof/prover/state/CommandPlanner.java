@@ -62,12 +62,14 @@ record CommandPlanner(EpochPlanner epochs, @Nullable Fingerprint localHost) {
      * @param mayCommit false if the record's policy may be older than the directory's commitment
      * @param isEpochDue whether to commit an epoch even if the commitment is current
      * @param hasRotationPropagated whether every mirror has the keys that the directory holds
+     * @param planned see {@link EpochPlanner#planEpoch}
      */
     Plan planCommands(
             CheckedRecord record,
             boolean mayCommit,
             boolean isEpochDue,
             boolean hasRotationPropagated,
+            @Nullable Commitment planned,
             Change.Context context) {
         NetworkState state = record.state;
         int asn = state.getAsn();
@@ -91,7 +93,7 @@ record CommandPlanner(EpochPlanner epochs, @Nullable Fingerprint localHost) {
             batch.addCommand(Commands.addHost(batch.directory, asn, keys, Objects.requireNonNull(localHost), null));
         }
         boolean isCommitting = mayCommit && state.hasPolicy() && (isEpochDue || needsEpoch(record, batch.directory));
-        NetworkState.Builder next = (isCommitting ? epochs.planEpoch(state, context) : state).toBuilder();
+        NetworkState.Builder next = (isCommitting ? epochs.planEpoch(state, planned, context) : state).toBuilder();
         if (isCommitting) {
             Commitment commitment = next.getCommitment();
             batch.addCommand(Commands.commit(

@@ -17,6 +17,7 @@ import org.hopproof.prover.state.proto.LookupEntry;
 import org.hopproof.prover.state.proto.NeighborLists;
 import org.hopproof.prover.state.proto.NetworkState;
 import org.hopproof.relay.bundle.BundleHeader;
+import org.jspecify.annotations.Nullable;
 
 /** Decides whether a record's commitment must be replaced, and what the next one claims and seals. */
 record EpochPlanner(CommitmentScheme scheme) {
@@ -67,15 +68,28 @@ record EpochPlanner(CommitmentScheme scheme) {
      * {@code next} no longer permits, which must end whether or not a relay is reachable.
      */
     static boolean replacesBundle(NetworkState served, NetworkState next) {
+        return !served.getCommitment().getRoot().equals(next.getCommitment().getRoot()) && permitsBundle(served, next);
+    }
+
+    /** Returns whether {@code next} needs an epoch that {@linkplain #replacesBundle replaces the bundle} of {@code served}. */
+    boolean needsBundle(NetworkState served, NetworkState next) {
+        return isOutdated(next) && permitsBundle(served, next);
+    }
+
+    private static boolean permitsBundle(NetworkState served, NetworkState next) {
         ByteString tokenKey = served.getCommitment().getBundle().getTokenKey();
-        return !served.getCommitment().getRoot().equals(next.getCommitment().getRoot())
-                && !tokenKey.isEmpty()
+        return !tokenKey.isEmpty()
                 && tokenKey.equals(getSealingKey(next))
                 && (issuesLookupTokens(next) || !issuesLookupTokens(served));
     }
 
-    /** Returns {@code state} with a commitment for the next epoch, over the whole directory and with a new seed. */
-    NetworkState planEpoch(NetworkState state, Change.Context context) {
+    /**
+     * Returns {@code state} with a commitment for the next epoch, over the whole directory.
+     *
+     * @param planned that of a write that has not committed. It is used again, so that the relays keep its bundle, but only
+     *     for the same root: a seed for two trees would disclose their difference
+     */
+    NetworkState planEpoch(NetworkState state, @Nullable Commitment planned, Change.Context context) {
         Directory directory = context.directory();
         int epoch = directory.getLastEpoch(directory.findIndex(state.getAsn())) + 1;
         boolean isClaimSuspended = state.getIsClaimSuspended()
@@ -83,6 +97,18 @@ record EpochPlanner(CommitmentScheme scheme) {
                         .anyMatch(provider -> directory.findIndex(provider) < 0);
         NetworkState next =
                 state.toBuilder().setIsClaimSuspended(isClaimSuspended).build();
+        if (planned != null
+                && planned.getEpoch() == epoch
+                && planned.getInputHash().equals(hashInputs(next))
+                && planned.getShape() == scheme.selectShape(directory)
+                && planned.getLeafCount() <= directory.getSize()
+                && IntStream.of(States.getPolicy(next).getNeighbors())
+                        .allMatch(neighbor -> directory.findIndex(neighbor) < planned.getLeafCount())) {
+            NetworkState repeated = next.toBuilder().setCommitment(planned).build();
+            if (planned.getRoot().equals(ByteString.copyFrom(scheme.computeRoot(repeated, directory)))) {
+                return repeated;
+            }
+        }
         Commitment.Builder commitment = Commitment.newBuilder()
                 .setEpoch(epoch)
                 .setFormat(scheme.getFormat())

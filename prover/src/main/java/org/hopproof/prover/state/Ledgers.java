@@ -11,8 +11,8 @@ import org.hopproof.prover.state.proto.Ledger;
 import org.hopproof.prover.state.proto.NetworkState;
 
 /**
- * The arithmetic and the changes of a network's one ledger. A bucket holds a fraction of the window, so a change of its
- * limit keeps the spent fraction.
+ * The arithmetic and the changes of a network's one ledger. A bucket holds the time that its refill needs at the present
+ * limit, so every write that changes a limit converts it.
  */
 public final class Ledgers {
     /** The querier of the bucket that all queriers share. */
@@ -53,6 +53,47 @@ public final class Ledgers {
                             .setTimeMillis(nowMillis));
             return addFreeSubjects(state.toBuilder().setLedger(ledger).build(), List.of(subject));
         });
+    }
+
+    /**
+     * Returns {@code next} with buckets that hold the same number of charges under its limits as under those of {@code
+     * previous}, up to the new limit. The recorded charges are applied again, so that a lower limit in between forgets none.
+     */
+    static NetworkState applyLimits(NetworkState previous, NetworkState next) {
+        BudgetSettings oldLimits = States.getLimits(previous);
+        BudgetSettings newLimits = States.getLimits(next);
+        if (oldLimits.computeChargeLimit() == newLimits.computeChargeLimit()
+                && oldLimits.computeQuerierChargeLimit() == newLimits.computeQuerierChargeLimit()) {
+            return next;
+        }
+        Ledger ledger = next.getLedger();
+        long nowMillis = ledger.getClockMillis();
+        Map<Integer, Long> oldEnds = replayCharges(ledger, oldLimits);
+        Map<Integer, Long> newEnds = replayCharges(ledger, newLimits);
+        mapRefillEnds(ledger).forEach((bucket, endMillis) -> {
+            // What the list of charges does not explain: those before the window, and those that may be lost.
+            long excessMillis = endMillis - Math.max(nowMillis, oldEnds.getOrDefault(bucket, 0L));
+            long convertedMillis = Math.max(0, excessMillis)
+                    * Math.max(1, getChargeLimit(oldLimits, bucket))
+                    / Math.max(1, getChargeLimit(newLimits, bucket));
+            long startMillis = Math.max(nowMillis, newEnds.getOrDefault(bucket, 0L));
+            newEnds.put(bucket, Math.min(startMillis + convertedMillis, nowMillis + WINDOW_MILLIS));
+        });
+        newEnds.values().removeIf(endMillis -> endMillis <= nowMillis);
+        return next.toBuilder().setLedger(replaceBuckets(ledger, newEnds)).build();
+    }
+
+    /** Returns the buckets that the recorded charges would have left under {@code limits}. None is emptier than empty. */
+    private static Map<Integer, Long> replayCharges(Ledger ledger, BudgetSettings limits) {
+        Map<Integer, Long> refillEnds = new TreeMap<>();
+        for (Charge charge : ledger.getChargesList()) {
+            for (int bucket : new int[] {ALL_QUERIERS, charge.getQuerier()}) {
+                long endMillis = Math.max(charge.getTimeMillis(), refillEnds.getOrDefault(bucket, 0L))
+                        + computeRefillIntervalMillis(getChargeLimit(limits, bucket));
+                refillEnds.put(bucket, Math.min(endMillis, charge.getTimeMillis() + WINDOW_MILLIS));
+            }
+        }
+        return refillEnds;
     }
 
     public static Change discloseSubject(int subject) {

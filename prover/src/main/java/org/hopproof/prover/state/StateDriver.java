@@ -50,6 +50,9 @@ public final class StateDriver implements AutoCloseable {
     /** How often a network that has not changed renews its lease, refills its budget and checks its timers. */
     private static final long VISIT_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+    /** How long a write that awaits its bundle delays the network's other changes. After that it must be planned again. */
+    private static final long MAX_BUNDLE_WAIT_MILLIS = 250;
+
     /** A sync with more changed networks decrypts their records in parallel. */
     private static final int MAX_SERIAL_COUNT = 16;
 
@@ -267,17 +270,33 @@ public final class StateDriver implements AutoCloseable {
             return;
         }
         boolean isBundleRequired = write.awaitsBundle();
-        listener.publishBundle(write.getState(), isBundleRequired).whenComplete((unused, bundleFailure) -> {
-            if (bundleFailure != null && isBundleRequired) {
-                finishWrite(() -> network.cancelWrite(write, describeFailure(bundleFailure)));
-                return;
-            }
-            client.submit(write.getTransaction())
-                    .whenComplete((outcome, failure) -> finishWrite(
-                            failure == null
-                                    ? () -> network.handleOutcome(write, outcome)
-                                    : () -> network.handleFailure(write, describeFailure(failure))));
-        });
+        CompletableFuture<?> publication = listener.publishBundle(write.getState(), isBundleRequired);
+        if (!isBundleRequired) {
+            publication.whenComplete((unused, failure) -> submitWrite(network, write));
+            return;
+        }
+        publication
+                .thenApply(unused -> true)
+                .completeOnTimeout(false, MAX_BUNDLE_WAIT_MILLIS, TimeUnit.MILLISECONDS)
+                .whenComplete((isStored, failure) -> {
+                    if (failure != null) {
+                        finishWrite(() -> network.cancelWrite(write, describeFailure(failure)));
+                    } else if (isStored) {
+                        submitWrite(network, write);
+                    } else {
+                        finishWrite(() -> network.suspendWrite(write));
+                        publication.whenComplete((unused, lateFailure) -> queueTask(() -> network.finishSuspension(
+                                write, lateFailure == null ? null : describeFailure(lateFailure))));
+                    }
+                });
+    }
+
+    private void submitWrite(StateSynchronizer network, StateWrite write) {
+        client.submit(write.getTransaction())
+                .whenComplete((outcome, failure) -> finishWrite(
+                        failure == null
+                                ? () -> network.handleOutcome(write, outcome)
+                                : () -> network.handleFailure(write, describeFailure(failure))));
     }
 
     private void finishWrite(Runnable handler) {

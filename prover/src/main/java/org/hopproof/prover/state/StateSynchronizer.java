@@ -1,11 +1,14 @@
 package org.hopproof.prover.state;
 
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.hopproof.core.BadInputException;
 import org.hopproof.log.client.LogView;
 import org.hopproof.log.register.CiphertextHash;
@@ -16,6 +19,7 @@ import org.hopproof.log.register.TransactionOutcome;
 import org.hopproof.net.Fingerprint;
 import org.hopproof.prover.budget.BudgetSettings;
 import org.hopproof.prover.state.ChangeQueue.Request;
+import org.hopproof.prover.state.proto.Commitment;
 import org.hopproof.prover.state.proto.NetworkState;
 import org.hopproof.prover.state.proto.Writer;
 import org.jspecify.annotations.Nullable;
@@ -71,6 +75,18 @@ public final class StateSynchronizer {
     private RegisterRead.@Nullable Present acceptedWrite;
 
     private RegisterRead.@Nullable Present queriedWrite;
+
+    /** The commitment of the last draft that had a new one, while the work that caused it lasts. */
+    private @Nullable Commitment plannedCommitment;
+
+    /** An unsent write whose bundle is still awaited, while the changes that need none are written. */
+    private @Nullable StateWrite suspendedWrite;
+
+    /** The requests that wait for the end of that suspension. */
+    private final Set<Request> deferredRequests = new HashSet<>(0);
+
+    /** The requests of a suspended write whose bundle has been stored. A later one would need another, so they go first. */
+    private List<Request> resumedRequests = List.of();
 
     private long retryNanos;
     private long retryDelayNanos;
@@ -168,6 +184,13 @@ public final class StateSynchronizer {
                         || tracker.isCiphertextLost()
                         || !content.state.getWritersList().contains(author.ownEntry())
                         || author.planner().hasDifference(content, logView.directory()));
+        if (plannedCommitment != null
+                && (content == null
+                        || content.state.getCommitment().getEpoch() >= plannedCommitment.getEpoch()
+                        || (queue.isEmpty() && !hasDifference && !epochTimer.isEpochDue()))) {
+            plannedCommitment = null;
+            endSuspension();
+        }
         return tracker.takeUnsavedCiphertext();
     }
 
@@ -217,9 +240,19 @@ public final class StateSynchronizer {
 
     private @Nullable WriteDraft createDraft() {
         List<Request> batch = selectRequests(tracker.getStatus());
-        boolean isEpochDue = epochTimer.isEpochDue();
+        if (batch.stream().anyMatch(request -> request.change.isForced())) {
+            endSuspension();
+        }
+        boolean isSuspended = suspendedWrite != null;
+        resumedRequests = resumedRequests.stream().filter(batch::contains).toList();
+        batch = isSuspended || resumedRequests.isEmpty() ? batch : resumedRequests;
+        batch = batch.stream()
+                .filter(request -> !deferredRequests.contains(request))
+                .toList();
+        boolean isEpochDue = !isSuspended && epochTimer.isEpochDue();
+        boolean isDifferenceDue = !isSuspended && hasDifference;
         CheckedRecord content = tracker.getContent();
-        if (content == null || (batch.isEmpty() && !hasDifference && !isEpochDue)) {
+        if (content == null || (batch.isEmpty() && !isDifferenceDue && !isEpochDue)) {
             return null;
         }
         return new WriteDraft(
@@ -233,8 +266,15 @@ public final class StateSynchronizer {
                         baseHash,
                         tracker.getElapsedMillis()),
                 batch,
-                new WriteDraft.Duties(hasDifference, isEpochDue, epochTimer.hasRotationPropagated()),
-                repeatableWrite != null && repeatableWrite.requests.equals(batch) ? repeatableWrite : null);
+                new WriteDraft.Duties(isDifferenceDue, isEpochDue, epochTimer.hasRotationPropagated()),
+                new WriteDraft.Precedents(
+                        repeatableWrite != null
+                                        && repeatableWrite.requests.equals(batch)
+                                        && !repeatableWrite.hasDeferredRequest()
+                                ? repeatableWrite
+                                : null,
+                        plannedCommitment,
+                        isSuspended));
     }
 
     /** Returns the requests of the next write, and refuses those that {@code status} rules out. */
@@ -282,6 +322,14 @@ public final class StateSynchronizer {
 
     /** Takes a planned draft, and returns its write unless the draft has none or has become obsolete. */
     public @Nullable StateWrite finishDraft(WriteDraft draft) {
+        Commitment commitment =
+                draft.write == null ? null : draft.write.getState().getCommitment();
+        if (commitment != null && !commitment.equals(draft.base.content().state.getCommitment())) {
+            plannedCommitment = commitment;
+        }
+        if (suspendedWrite != null) {
+            deferredRequests.addAll(draft.deferredRequests);
+        }
         StateWrite write = acceptDraft(draft);
         isWriting = write != null;
         queue.deliverResults();
@@ -340,13 +388,46 @@ public final class StateSynchronizer {
         }
     }
 
+    /**
+     * Gives up sending a write that still {@linkplain StateWrite#awaitsBundle awaits its bundle}, so that the changes that
+     * need none can be written. {@link #finishSuspension} must follow.
+     */
+    public void suspendWrite(StateWrite write) {
+        withdrawWrite(write);
+        suspendedWrite = write;
+    }
+
+    /** Takes the end of a suspended write's wait. Without a {@code failure}, its changes are planned again, with the same bundle. */
+    public void finishSuspension(StateWrite write, @Nullable String failure) {
+        if (write == suspendedWrite) {
+            if (failure != null) {
+                failEpoch(write, deferredRequests::contains, failure);
+            }
+            endSuspension();
+            resumedRequests = failure == null ? write.requests : List.of();
+        }
+    }
+
+    private void endSuspension() {
+        suspendedWrite = null;
+        deferredRequests.clear();
+        resumedRequests = List.of();
+    }
+
     /** Abandons a write that {@linkplain StateWrite#awaitsBundle awaited its bundle} in vain, and was not sent. */
     public void cancelWrite(StateWrite write, String cause) {
+        withdrawWrite(write);
+        failEpoch(write, request -> write.isEpochRequested, cause);
+    }
+
+    private void withdrawWrite(StateWrite write) {
         isWriting = false;
         repeatableWrite = null;
         queue.removeAttempt(write.attempt);
-        queue.failRequests(
-                request -> write.isEpochRequested && write.attempt.receipts().containsKey(request), cause);
+    }
+
+    private void failEpoch(StateWrite write, Predicate<Request> needsEpoch, String cause) {
+        queue.failRequests(needsEpoch.and(write.attempt.receipts()::containsKey), cause);
         epochTimer.postponeEpoch();
         delayRetry(cause);
         queue.deliverResults();

@@ -50,6 +50,10 @@ public final class StateWrite {
         return awaitsBundle;
     }
 
+    boolean hasDeferredRequest() {
+        return requests.size() > attempt.receipts().size() + attempt.refusals().size();
+    }
+
     void markSent() {
         awaitsBundle = false;
     }

@@ -1,5 +1,6 @@
 package org.hopproof.prover.state;
 
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -15,6 +16,7 @@ import org.hopproof.log.wire.SessionGrant;
 import org.hopproof.net.Fingerprint;
 import org.hopproof.prover.budget.BudgetSettings;
 import org.hopproof.prover.state.ChangeQueue.Request;
+import org.hopproof.prover.state.proto.Commitment;
 import org.hopproof.prover.state.proto.NetworkState;
 import org.hopproof.prover.state.proto.Writer;
 import org.jspecify.annotations.Nullable;
@@ -65,11 +67,24 @@ public final class WriteDraft {
     /** What the host writes without a request. {@code hasDifference} is a cause other than an epoch that is due. */
     record Duties(boolean hasDifference, boolean isEpochDue, boolean hasRotationPropagated) {}
 
+    /**
+     * What earlier drafts have left.
+     *
+     * @param repeatedWrite a write of the same requests on the same base, which is sent again
+     * @param commitment the last one that was planned, unless its epoch has been committed
+     * @param awaitsBundle whether a bundle is on its way to the relays, so that requests that need one are deferred
+     */
+    record Precedents(
+            @Nullable StateWrite repeatedWrite, @Nullable Commitment commitment, boolean awaitsBundle) {}
+
     final Base base;
     final List<Request> requests;
 
     /** The requests whose update has failed. */
     final Map<Request, RuntimeException> refusals = new LinkedHashMap<>();
+
+    /** The requests that are left for a later write. */
+    final List<Request> deferredRequests = new ArrayList<>(0);
 
     /** Null if every request is refused and no duty is left, or after a {@link #failure}. */
     @Nullable
@@ -80,14 +95,15 @@ public final class WriteDraft {
 
     private final Author author;
     private final Duties duties;
+    private final Precedents precedents;
 
-    /** @param repeatedWrite an earlier write of the same requests on the same base, which is sent again */
-    WriteDraft(Author author, Base base, List<Request> requests, Duties duties, @Nullable StateWrite repeatedWrite) {
+    WriteDraft(Author author, Base base, List<Request> requests, Duties duties, Precedents precedents) {
         this.author = author;
         this.base = base;
         this.requests = requests;
         this.duties = duties;
-        write = repeatedWrite;
+        this.precedents = precedents;
+        write = precedents.repeatedWrite;
     }
 
     /** Call it once, and then {@link StateSynchronizer#finishDraft}. */
@@ -104,13 +120,20 @@ public final class WriteDraft {
         Fingerprint fingerprint = writer.key().getFingerprint();
         Change.Context context =
                 new Change.Context(base.directory, writer.clock().getWallMillis(), writer.random());
-        NetworkState state =
-                addOwnEntry(resolveConflict(Ledgers.advanceClock(base.content.state, base.elapsedMillis)), context);
+        NetworkState resolved = resolveConflict(Ledgers.advanceClock(base.content.state, base.elapsedMillis));
+        NetworkState state = Ledgers.applyLimits(resolved, addOwnEntry(resolved, context));
         Map<Request, Long> versions = new LinkedHashMap<>();
         for (Request request : requests) {
             try {
-                state = applyChange(request, state, context);
-                versions.put(request, state.getPolicy().getVersion());
+                NetworkState updated = Ledgers.applyLimits(state, applyChange(request, state, context));
+                if (precedents.awaitsBundle
+                        && !request.isCharge()
+                        && author.planner.epochs().needsBundle(base.content.state, updated)) {
+                    deferredRequests.add(request);
+                } else {
+                    state = updated;
+                    versions.put(request, state.getPolicy().getVersion());
+                }
             } catch (RuntimeException e) {
                 refusals.put(request, e);
             }
@@ -122,7 +145,7 @@ public final class WriteDraft {
         boolean mayCommit = base.status != StateStatus.COMMITMENT_LOST
                 || versions.keySet().stream().anyMatch(request -> request.change.kind() == Change.Kind.WHOLE_POLICY);
         CommandPlanner.Plan plan = author.planner.planCommands(
-                record, mayCommit, duties.isEpochDue, duties.hasRotationPropagated, context);
+                record, mayCommit, duties.isEpochDue, duties.hasRotationPropagated, precedents.commitment, context);
         long writerName = WriteIds.selectWriterName(writer, state);
         NetworkState next = StateCipher.assignPaddedLength(
                 WriteIds.addWrite(

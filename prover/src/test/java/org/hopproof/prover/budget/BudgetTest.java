@@ -17,6 +17,7 @@ import static org.hopproof.prover.budget.BudgetFixture.QUERIER;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -75,6 +76,42 @@ class BudgetTest extends BudgetTestBase {
         }
         assertThat(fixture.getStatus()).isEqualTo(Status.EXHAUSTED);
         assertThat(fixture.sendQuestionWithLinkToken(QUERIER, PEER).release()).isEqualTo(Release.SEED);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2, 3, 4, 5, 6, 7})
+    void spentChargesCountUnderEveryLaterLimit(int seed) {
+        Random random = new Random(seed);
+        fixture.start(BudgetSettings.DEFAULT);
+        int spentCount = 0;
+        for (int step = 0; step < 12; step++) {
+            int chargeLimit = random.nextInt(5) == 0 ? 0 : random.nextInt(3, 10 + 6 * step);
+            fixture.applyChange(AccessChanges.setLimits(new BudgetSettings(4 * chargeLimit, 16, null)));
+            assertThat(fixture.getSpentChargeCount()).isEqualTo(Math.min(spentCount, chargeLimit));
+            if (random.nextBoolean()) {
+                assertThat(fixture.spendBudget()).isEqualTo(Math.max(0, chargeLimit - spentCount));
+                spentCount = Math.max(spentCount, chargeLimit);
+            }
+        }
+    }
+
+    @Test
+    void raisedLimitReopensABudgetThatHasBeenSpentForMonths() {
+        fixture.start(BudgetSettings.DEFAULT);
+        for (int week = 0; week < 12; week++) {
+            fixture.advanceTime(Duration.ofDays(7));
+            fixture.spendBudget();
+        }
+        fixture.applyChange(AccessChanges.setLimits(new BudgetSettings(400, 16, null)));
+        assertThat(fixture.getSpentChargeCount()).isBetween(1, CHARGE_LIMIT);
+    }
+
+    @Test
+    void chargesThatMayBeLostStaySpentUnderARaisedLimit() {
+        fixture.start(BudgetSettings.DEFAULT);
+        fixture.applyChange(Change.of((state, context) -> Ledgers.markSpent(state)));
+        fixture.applyChange(AccessChanges.setLimits(new BudgetSettings(40, 16, null)));
+        assertThat(fixture.spendBudget()).isEqualTo(10 - CHARGE_LIMIT);
     }
 
     @Test

@@ -12,6 +12,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
@@ -169,7 +170,7 @@ final class BundleReplicator implements Downloader.Listener {
             return;
         }
         Bundle stored = findStored(header);
-        Fetch fetch = stored == null ? findOrStartFetch(directory, header) : null;
+        Fetch fetch = stored == null ? findOrStartFetch(directory, header, isHost) : null;
         if (stored != null && isHost) {
             sendHeader(peerId, BundleFrames.STORED, header);
             announceBundle(stored.getHeader());
@@ -199,7 +200,7 @@ final class BundleReplicator implements Downloader.Listener {
 
     private void handleSubscription(Directory directory, int peerId, BundleHeader header) throws IOException {
         Bundle stored = findStored(header);
-        Fetch fetch = stored == null ? findOrStartFetch(directory, header) : null;
+        Fetch fetch = stored == null ? findOrStartFetch(directory, header, false) : null;
         if (fetch != null) {
             fetch.subscribers.add(peerId);
             if (!fetch.isRunning()) {
@@ -239,8 +240,14 @@ final class BundleReplicator implements Downloader.Listener {
                 .toList();
     }
 
-    /** Returns null for a bundle that is outdated or over a limit. The signature, which costs most, is checked last. */
-    private @Nullable Fetch findOrStartFetch(Directory directory, BundleHeader header) throws IOException {
+    /**
+     * Returns null for a bundle that is outdated or over a limit. The signature, which costs most, is checked last.
+     *
+     * @param isFromHost whether the network's own host offers it. Such a bundle displaces one that is ahead, since the trees
+     *     of lost races never commit. A relay may replay those, so its offers displace none
+     */
+    private @Nullable Fetch findOrStartFetch(Directory directory, BundleHeader header, boolean isFromHost)
+            throws IOException {
         int asn = header.getProver();
         Fetch conflicting = null;
         for (Fetch fetch : getFetches(asn)) {
@@ -250,7 +257,9 @@ final class BundleReplicator implements Downloader.Listener {
             conflicting = fetch.header.hasSameName(header) ? fetch : conflicting;
         }
         boolean isCurrent = header.isCurrent(directory);
-        if ((!isCurrent && !hasCapacityAhead(directory, header)) || (conflicting != null && conflicting.isRunning())) {
+        boolean lacksCapacity = !isCurrent && !hasCapacityAhead(directory, header);
+        boolean mayDisplace = isFromHost && !header.isExpiring() && BundleStore.isAhead(header, directory);
+        if ((lacksCapacity && !mayDisplace) || (conflicting != null && conflicting.isRunning())) {
             return null;
         }
         if (store.quota.isRateExceeded(header, isCurrent)) {
@@ -264,6 +273,8 @@ final class BundleReplicator implements Downloader.Listener {
         store.quota.chargeRate(header, isCurrent);
         if (conflicting != null) {
             cancelFetch(conflicting);
+        } else if (lacksCapacity) {
+            removeOldestAhead(directory, asn);
         }
         boolean isCurrentMain = isCurrent && !header.isExpiring();
         if (!store.reserveMemory(header, isCurrent)) {
@@ -308,6 +319,16 @@ final class BundleReplicator implements Downloader.Listener {
             store.startAwaiting(header.getProver(), header.getEpoch());
         } else {
             store.endAwaiting(header.getProver(), header.getEpoch());
+        }
+    }
+
+    /** A fetch that does not run goes first, since its host may have withdrawn the offer. */
+    private void removeOldestAhead(Directory directory, int asn) {
+        Optional<Fetch> fetch = getMainFetches(asn).stream()
+                .filter(other -> BundleStore.isAhead(other.header, directory))
+                .min(Comparator.comparing(Fetch::isRunning));
+        if (fetch.filter(other -> !other.isRunning()).isPresent() || !store.removeOldestAhead(asn)) {
+            fetch.ifPresent(this::cancelFetch);
         }
     }
 

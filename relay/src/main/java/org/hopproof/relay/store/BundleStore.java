@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
@@ -35,7 +36,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class BundleStore implements AutoCloseable {
     static final long RETENTION_NANOS = TimeUnit.SECONDS.toNanos(60);
-    static final int MAX_AHEAD_COUNT = 2;
+
+    /** Each host of a network may be about to commit one. */
+    static final int MAX_AHEAD_COUNT = Directory.SLOT_COUNT;
 
     /** The index needs 32 to 64 bytes an answer, whose body has about 600. */
     private static final int HEAP_PER_INDEX_BYTE = 12;
@@ -183,6 +186,16 @@ public final class BundleStore implements AutoCloseable {
             unstoredBundles.recordReservation(header, isReserved);
         }
         return isReserved;
+    }
+
+    /** Removes the oldest of a network's main bundles that are ahead of their root. Returns false if it has none. */
+    boolean removeOldestAhead(int asn) {
+        Directory directory = Objects.requireNonNull(snapshot).directory;
+        Optional<Expiry> oldest = getOthers(asn)
+                .filter(other -> isAhead(other.bundle.getHeader(), directory))
+                .reduce((newer, older) -> older);
+        oldest.ifPresent(expiry -> removeOthers(asn, expiry::equals));
+        return oldest.isPresent();
     }
 
     /** Takes over a verified bundle, for which memory is reserved. */

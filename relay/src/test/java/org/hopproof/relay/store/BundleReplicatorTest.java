@@ -406,6 +406,29 @@ class BundleReplicatorTest {
     }
 
     @Test
+    void abandonedBundlesNeverKeepOutAHostsNextOne() {
+        addRelays(3, 1, CAPACITY_BYTES);
+        Member member = relays.addMember(0);
+        waitUntilSpread(List.of(publishEpoch(member, 0, 1, 8)));
+        for (int attempt = 1; attempt <= 8; attempt++) {
+            byte[] root = new byte[32];
+            root[0] = (byte) attempt;
+            Bundle abandoned = member.createBundle(2, root, 8);
+            relays.offerBundle(0, abandoned);
+            relays.advanceMillis(200);
+            assertThat(hasBundle(relays.nodes.get(0), abandoned)).isTrue();
+            assertThat(relays.nodes)
+                    .allMatch(node -> node.store.findBundles(1).size() <= 1 + BundleStore.MAX_AHEAD_COUNT);
+        }
+        Bundle committed = member.createBundle(2, 8);
+        relays.offerBundle(0, committed);
+        relays.advanceMillis(200);
+        assertThat(hasBundle(relays.nodes.get(0), committed)).isTrue();
+        member.commitEpoch(2);
+        assertThat(waitUntilSpread(List.of(committed))).isLessThan(5_000);
+    }
+
+    @Test
     void bundleWithAnotherKeyOrAnInvalidSignatureIsNotRead() throws Exception {
         addRelays(1, 1, CAPACITY_BYTES);
         Member member = relays.addMember(0);
