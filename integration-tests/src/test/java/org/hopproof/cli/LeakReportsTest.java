@@ -136,10 +136,25 @@ class LeakReportsTest {
         try (StreamRouter router = new StreamRouter(lab.getRouterProfile(2))) {
             router.announceRoutes(0, 1, Role.UNSPECIFIED, 6, 4, 3, 1);
             waitUntil(() -> runAs(2, "incidents --json"), text -> text.contains("\"leaker\":3"));
-            router.announceRoutes(1, 2, Role.UNSPECIFIED, 3, 1, 4, 5);
+            router.announceRoutes(1, 2, Role.CUSTOMER, 3, 1, 4, 5);
 
             waitForStatus(3, "AS2 reports that routes that you announce to it, such as 10.0.1.0/24, are leaks");
             assertThat(runAs(6, "incidents --reports")).isEmpty();
+        }
+    }
+
+    /** A route server may have written AS3's name. A report names the lowest origin, so AS3 would hear of an earlier route. */
+    @Test
+    void aFirstAsThatNoSessionAuthenticatesIsNotAccused() throws Exception {
+        try (StreamRouter router = new StreamRouter(lab.getRouterProfile(2))) {
+            router.announceRoutes(0, 1, Role.ROUTE_SERVER, 3, 1);
+            router.announceRoutes(1, 2, Role.UNSPECIFIED, 3, 1, 4);
+            waitUntil(() -> runAs(2, "incidents --json"), text -> text.contains("\"route_count\":2"));
+            router.announceRoutes(2, 3, Role.CUSTOMER, 3, 1, 4, 5);
+
+            assertThat(waitForStatus(3, "AS2 reports that routes that you announce to it"))
+                    .contains("such as 10.0.2.0/24");
+            assertThat(runAs(4, "incidents --reports")).isEmpty();
         }
     }
 

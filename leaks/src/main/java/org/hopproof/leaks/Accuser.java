@@ -12,7 +12,6 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BinaryOperator;
 import java.util.stream.Stream;
-import org.hopproof.core.path.Role;
 import org.hopproof.formats.text.PrefixText;
 import org.hopproof.leaks.report.ReportExchange;
 import org.hopproof.leaks.report.proto.LeakNotice.Route;
@@ -76,7 +75,7 @@ final class Accuser {
         long startNanos = clock.getMonotonicNanos();
         Map<Integer, Integer> previousOrigins = getProgress(verifier, startNanos).lastOrigins;
         Map<Integer, Integer> lastOrigins = new HashMap<>();
-        collectExamples(verifier, incidents).forEach((neighbor, examples) -> {
+        collectExamples(incidents).forEach((neighbor, examples) -> {
             int previous = previousOrigins.getOrDefault(neighbor, Integer.MAX_VALUE);
             List<Example> sample = Stream.concat(
                             examples.tailMap(previous, false).values().stream(),
@@ -95,7 +94,7 @@ final class Accuser {
     }
 
     /** Returns, by neighbor and then by origin, the first route that the neighbor's own two hops prove to leak. */
-    private Map<Integer, NavigableMap<Integer, Example>> collectExamples(int verifier, List<Incident> incidents) {
+    private static Map<Integer, NavigableMap<Integer, Example>> collectExamples(List<Incident> incidents) {
         Map<Integer, NavigableMap<Integer, Example>> examples = new HashMap<>();
         Set<LeakedPath> seenPaths = new HashSet<>();
         for (Incident incident : incidents) {
@@ -106,7 +105,7 @@ final class Accuser {
                         && !seenPaths.contains(path)
                         && !records.getRoute(index).isHeld()
                         && seenPaths.add(path)) {
-                    addExample(verifier, records.getKey(index), path, examples);
+                    addExample(records.getKey(index), path, examples);
                 }
                 return false;
             });
@@ -115,15 +114,15 @@ final class Accuser {
     }
 
     /** It names the networks to forward to only if the neighbor's own record says that the route came from a provider or a peer. */
-    private void addExample(
-            int verifier, RouteKey key, LeakedPath path, Map<Integer, NavigableMap<Integer, Example>> examples) {
+    private static void addExample(
+            RouteKey key, LeakedPath path, Map<Integer, NavigableMap<Integer, Example>> examples) {
         DecodedPath decoded = path.decode();
-        int[] asns = decoded.result().asns;
-        int entryHop = decoded.result().hopCount - 2;
-        if (decoded.route().role == Role.UNSPECIFIED && !exchange.isCustomerOrPeer(verifier, asns[entryHop + 1])) {
-            // The neighbor may be a provider, so only other hops have proven the leak.
+        if (!decoded.isFirstAsAuthenticated()) {
+            // The first AS forwards an accusation only from a neighbor, and the route's author could observe that.
             return;
         }
+        int[] asns = decoded.result().asns;
+        int entryHop = decoded.result().hopCount - 2;
         Example example = decoded.isFromProviderOrPeer(entryHop)
                 ? new Example(key, path, asns[0], asns[entryHop])
                 : new Example(key, path, 0, 0);

@@ -45,6 +45,14 @@ record DecodedPath(Update route, Result result) {
                 && IntStream.of(VerdictRules.findLeakHops(result, route.role)).anyMatch(hop -> hop == lastHop);
     }
 
+    /**
+     * Returns whether the session shows that the first AS has sent the route. A transparent route server can write any, and
+     * may be the source of a route without a role, such as one that BMP reports from iBGP.
+     */
+    boolean isFirstAsAuthenticated() {
+        return route.role != Role.ROUTE_SERVER && route.role != Role.UNSPECIFIED;
+    }
+
     /** Returns whether the receiver of {@code hop} lists its sender as a provider or a peer. The sender cannot cause that. */
     boolean isFromProviderOrPeer(int hop) {
         return result.getReceiverAnswer(hop) == Answer.PROVIDER || result.getReceiverAnswer(hop) == Answer.PEER;

@@ -8,12 +8,15 @@ import java.nio.file.Path;
 import java.nio.file.attribute.PosixFileAttributes;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import org.hopproof.cli.TargetOptions;
 import org.hopproof.core.BadInputException;
+import org.hopproof.core.path.Asn;
 import org.hopproof.net.Json;
 import org.hopproof.prover.budget.Budget;
 import org.hopproof.prover.budget.LinkTokenList;
+import org.hopproof.router.tokens.RouteServer;
 import org.hopproof.router.tokens.TokenConfig;
 import org.hopproof.router.tokens.VendorTokenConfig;
 import org.jspecify.annotations.Nullable;
@@ -71,21 +74,30 @@ public final class TokensCommand {
     }
 
     @Command(name = "export", description = "Prints router configuration that attaches the current tokens.")
-    void exportTokens(@Mixin TargetOptions target, @Mixin ExportOptions options, @Mixin OutdatedOption outdated)
+    void exportTokens(
+            @Mixin TargetOptions target,
+            @Mixin ExportOptions options,
+            @Mixin RouteServerOption routeServerOption,
+            @Mixin OutdatedOption outdated)
             throws IOException {
+        ConfigFormat format = options.isJson ? ConfigFormat.JSON : options.format;
+        if (format == ConfigFormat.JSON && routeServerOption.isPresent()) {
+            throw new BadInputException("--route-server does not apply to --format json, which only lists the links");
+        }
         Path file = options.outputFile;
         if (file != null) {
             TokenFile.checkOutputFile(file);
         }
         LinkTokenList tokens = target.readResource(outdated.appendTo("tokens"), LinkTokenList.class);
-        String text = switch (options.isJson ? ConfigFormat.JSON : options.format) {
-            case BIRD -> TokenConfig.formatBird(tokens);
-            case FRR -> TokenConfig.formatFrr(tokens);
-            case JUNOS -> VendorTokenConfig.formatJunos(tokens);
-            case IOSXR -> VendorTokenConfig.formatIosXr(tokens);
-            case EOS -> VendorTokenConfig.formatEos(tokens);
-            case SROS -> VendorTokenConfig.formatSros(tokens);
-            case OPENBGPD -> VendorTokenConfig.formatOpenBgpd(tokens);
+        List<RouteServer> routeServers = routeServerOption.readRouteServers(Asn.fromLong(tokens.asn()));
+        String text = switch (format) {
+            case BIRD -> TokenConfig.formatBird(tokens, routeServers);
+            case FRR -> TokenConfig.formatFrr(tokens, routeServers);
+            case JUNOS -> VendorTokenConfig.formatJunos(tokens, routeServers);
+            case IOSXR -> VendorTokenConfig.formatIosXr(tokens, routeServers);
+            case EOS -> VendorTokenConfig.formatEos(tokens, routeServers);
+            case SROS -> VendorTokenConfig.formatSros(tokens, routeServers);
+            case OPENBGPD -> VendorTokenConfig.formatOpenBgpd(tokens, routeServers);
             case JSON -> Json.MAPPER.writeValueAsString(tokens) + "\n";
         };
         if (file == null) {

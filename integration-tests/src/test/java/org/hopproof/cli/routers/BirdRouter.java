@@ -133,7 +133,7 @@ final class BirdRouter extends BorderRouter {
     private void appendNeighbor(StringBuilder config, Neighbor neighbor) {
         String address = neighbor.getAddress(index) + (neighbor.isLinkLocal() ? "%" + neighbor.getLinkName(index) : "");
         if (neighbor == Neighbor.ROUTE_SERVER) {
-            config.append("protocol bgp from route_server { neighbor %s as %d; }\n".formatted(address, neighbor.asn));
+            config.append(formatRouteServerSession(address, !spec.isPlain()));
             return;
         }
         boolean hasAlias = neighbor.isLinkLocal() && spec.takesRejections();
@@ -160,6 +160,13 @@ final class BirdRouter extends BorderRouter {
         }
     }
 
+    static String formatRouteServerSession(String address, boolean attachesTokens) {
+        int asn = Neighbor.ROUTE_SERVER.asn;
+        String filter = attachesTokens ? "import filter { import_route_server_route(" + asn + ", 150); accept; };" : "";
+        return "protocol bgp from route_server { neighbor %1$s as %2$d; ipv4 { %3$s }; ipv6 { %3$s }; }\n"
+                .formatted(address, asn, filter);
+    }
+
     private String formatStandbySession() {
         return "protocol bgp hopproof_standby from hopproof_node { source address "
                 + RouterLab.getIpv4Address(managementAddress) + "; neighbor "
@@ -179,6 +186,13 @@ final class BirdRouter extends BorderRouter {
     /** Deletes the route to another router's IPv6 loopback address. Their session, which is over IPv4, stays. */
     void deleteIpv6LoopbackRoute(int other) throws IOException {
         namespace.runScript("sed -i '\\|route %s/128|d' bird.conf".formatted(Topology.getLoopbackAddress(6, other)));
+        namespace.waitForOutput(CLIENT + "configure", "Reconfigur");
+    }
+
+    /** Replaces the host route to another router's IPv6 loopback address by one to the /48 that contains it. */
+    void shortenIpv6LoopbackRoute(int other) throws IOException {
+        namespace.runScript("sed -i 's|route %s/128|route 2001:db8:b::/48|' bird.conf"
+                .formatted(Topology.getLoopbackAddress(6, other)));
         namespace.waitForOutput(CLIENT + "configure", "Reconfigur");
     }
 

@@ -129,6 +129,9 @@ class DifferentialTest {
         /** BIRD's router 0 cannot resolve the next hop of the other router's IPv6 routes. */
         UNRESOLVABLE_NEXT_HOP(Topology.FULL_MESH),
 
+        /** BIRD's router 0 has a leak that is more specific than its route to the other router's IPv6 next hop. */
+        NEXT_HOP_LEAK(Topology.FULL_MESH),
+
         /** FRR resolves only the link-local half of one neighbor's next hop. That neighbor has an alias. */
         OFF_LINK_NEXT_HOP(Topology.FULL_MESH),
 
@@ -140,13 +143,8 @@ class DifferentialTest {
                 false,
                 List.of("", "", "")),
 
-        /** The routers deny leaks on import. */
-        IMPORT_FILTERS(
-                Topology.FULL_MESH,
-                "--hosts 1" + RouterLab.FILTERING_OPTIONS,
-                false,
-                false,
-                List.of("", "", "restart", "")),
+        /** The routers deny leaks on import, and the node restarts. */
+        IMPORT_FILTERS(Topology.FULL_MESH, "--hosts 1", false, false, List.of("", "", "restart", "")),
 
         /** Unlike {@link #GRACEFUL_RESTART}, it kills FRR's bgpd without suspending it first. */
         RESTART_WITHOUT_PAUSE(Topology.FULL_MESH, "--hosts 1", false, true, List.of("", KILL_ROUTER));
@@ -167,13 +165,7 @@ class DifferentialTest {
                 boolean hasStandbySession,
                 boolean hasGracefulRestart,
                 List<String> faults) {
-            spec = new NetworkSpec(
-                    labOptions.contains(RouterLab.FILTERING_OPTIONS)
-                            ? NetworkSpec.Source.FILTERING
-                            : NetworkSpec.Source.SHIPPED,
-                    topology,
-                    hasStandbySession,
-                    hasGracefulRestart);
+            spec = new NetworkSpec(NetworkSpec.Source.SHIPPED, topology, hasStandbySession, hasGracefulRestart);
             this.labOptions = labOptions;
             this.faults = faults;
         }
@@ -184,7 +176,7 @@ class DifferentialTest {
 
         boolean appliesTo(RouterKind kind) {
             return switch (this) {
-                case UNRESOLVABLE_NEXT_HOP -> kind.isBird();
+                case UNRESOLVABLE_NEXT_HOP, NEXT_HOP_LEAK -> kind.isBird();
                 case AS_SET_AGGREGATE,
                         AGGREGATE_WITH_OWN_MAP,
                         QUEUED_WITHDRAWALS,
@@ -226,32 +218,44 @@ class DifferentialTest {
     }
 
     @ParameterizedTest
-    @EnumSource(mode = EnumSource.Mode.EXCLUDE, names = "RESTART_WITHOUT_PAUSE")
+    @EnumSource(
+            mode = EnumSource.Mode.EXCLUDE,
+            names = {"IMPORT_FILTERS", "RESTART_WITHOUT_PAUSE"})
     void routesAsIfTheLeaksWereNeverAnnounced(Scenario selectedScenario, @TempDir Path directory) throws Exception {
-        runScenario(selectedScenario, directory);
+        runScenario(selectedScenario, selectedScenario.spec, directory);
+    }
+
+    /** The scenarios whose guards both ways to enforce need. */
+    @ParameterizedTest
+    @EnumSource(
+            names = {"IMPORT_FILTERS", "GRACEFUL_RESTART", "NODE_SUBNET_LEAK", "NEXT_HOP_LEAK", "SUMMARY_ONLY_AGGREGATE"
+            })
+    void filtersAsIfTheLeaksWereNeverAnnounced(Scenario selectedScenario, @TempDir Path directory) throws Exception {
+        runScenario(selectedScenario, selectedScenario.spec.withSource(NetworkSpec.Source.FILTERING), directory);
     }
 
     @Test
     @KnownIssue
     void aLeakFromBgpdsLastSecondLeavesTheKernelAfterAGracefulRestart(@TempDir Path directory) throws Exception {
-        runScenario(Scenario.RESTART_WITHOUT_PAUSE, directory);
+        runScenario(Scenario.RESTART_WITHOUT_PAUSE, Scenario.RESTART_WITHOUT_PAUSE.spec, directory);
     }
 
-    private void runScenario(Scenario selectedScenario, Path directory) throws Exception {
+    private void runScenario(Scenario selectedScenario, NetworkSpec spec, Path directory) throws Exception {
         scenario = selectedScenario;
         List<RouterKind> kinds = RouterKind.listAvailableKinds().stream()
                 .filter(scenario::appliesTo)
                 .toList();
-        routerCount = scenario.spec.topology().routerCount;
-        lab = addResource(new RouterLab(directory, scenario.labOptions));
+        routerCount = spec.topology().routerCount;
+        lab = addResource(new RouterLab(
+                directory, scenario.labOptions + (spec.isFiltering() ? RouterLab.FILTERING_OPTIONS : "")));
         List<String> hostNames = lab.findHostNames(64510);
         boolean hasStandby = hostNames.size() > 1;
         if (hasStandby) {
             lab.addStandbyListener(hostNames.get(1), config -> {});
         }
-        NetworkSpec plainSpec = scenario.spec.withSource(NetworkSpec.Source.PLAIN);
+        NetworkSpec plainSpec = spec.withSource(NetworkSpec.Source.PLAIN);
         for (RouterKind kind : kinds) {
-            networks.put(kind, addResource(new BorderNetwork(directory, kind, scenario.spec)));
+            networks.put(kind, addResource(new BorderNetwork(directory, kind, spec)));
             references.put(kind, addResource(new BorderNetwork(directory, kind, plainSpec)));
         }
         if (scenario == Scenario.TCP_FORWARDER) {
@@ -267,6 +271,11 @@ class DifferentialTest {
             lab.runHopproof("enforcement exempt --prefix " + prefix + " --comment pending --as 64510");
             Announcement leak =
                     new Announcement(0, Neighbor.CUSTOMER, prefix, "64502 64501 64500", Announcement.NO_ADVERTISE);
+            leaks.add(leak);
+            announcements.put("leak", leak);
+        }
+        if (scenario == Scenario.NEXT_HOP_LEAK) {
+            Announcement leak = new Announcement(0, Neighbor.CUSTOMER, "2001:db8:b::/64", "64502 64501 64500");
             leaks.add(leak);
             announcements.put("leak", leak);
         }
@@ -334,6 +343,8 @@ class DifferentialTest {
         if (!(network.routers.get(0) instanceof FrrRouter router)) {
             if (scenario == Scenario.UNRESOLVABLE_NEXT_HOP) {
                 ((BirdRouter) network.routers.get(0)).deleteIpv6LoopbackRoute(1);
+            } else if (scenario == Scenario.NEXT_HOP_LEAK) {
+                ((BirdRouter) network.routers.get(0)).shortenIpv6LoopbackRoute(1);
             }
             return;
         }

@@ -172,13 +172,35 @@ final class FrrRouter extends BorderRouter {
                     """.formatted(version, peerName, neighbor.asn, neighbor.isCustomer() ? "CUSTOMER" : "OTHERS"));
         }
         config.append("exit\n");
+        if (neighbor == Neighbor.ROUTE_SERVER && (spec.isFiltering() || spec.source() == NetworkSpec.Source.SHIPPED)) {
+            config.append(formatRouteServerMap(peerName));
+        }
         if (neighbor.isLinkLocal() && spec.takesRejections()) {
             config.append("ipv6 route fd00:7908::%x/128 %s %s\n"
                     .formatted(neighbor.hostNumber, neighbor.getAddress(index), peerName));
         }
     }
 
-    /** A link-local neighbor gets an alias, and its ASN is not stated. */
+    /** Attaches the tokens of the route server's clients. */
+    static String formatRouteServerMap(String address) {
+        return """
+                route-map FROM-%1$d permit 10
+                 call FROM-ROUTE-SERVER
+                 on-match next
+                route-map FROM-%1$d permit 20
+                 call HOPPROOF-IMPORT-VIA-%1$d
+                router bgp 64510
+                 address-family ipv4 unicast
+                  neighbor %2$s route-map FROM-%1$d in
+                 exit-address-family
+                 address-family ipv6 unicast
+                  neighbor %2$s route-map FROM-%1$d in
+                 exit-address-family
+                exit
+                """.formatted(Neighbor.ROUTE_SERVER.asn, address);
+    }
+
+    /** For rejections a link-local neighbor gets an alias, and its ASN is not stated. */
     private void appendImportMap(StringBuilder config, Neighbor neighbor) {
         config.append("""
                 bgp community-list standard PREPEND seq 5 permit 64510:667
@@ -191,12 +213,12 @@ final class FrrRouter extends BorderRouter {
                  on-match next
                 route-map FROM-%1$d permit 20
                 """.formatted(neighbor.asn, neighbor.role));
-        if (spec.isFiltering()) {
-            config.append(" call HOPPROOF-IMPORT-" + neighbor.asn + "\n");
-        } else if (!spec.isPlain()) {
+        if (!spec.isPlain()) {
             config.append(" set large-community 64510:%s additive\n call HOPPROOF-IMPORT-%d\n"
                     .formatted(
-                            neighbor.isLinkLocal() ? "9236:" + neighbor.hostNumber : "9235:" + neighbor.asn,
+                            neighbor.isLinkLocal() && spec.takesRejections()
+                                    ? "9236:" + neighbor.hostNumber
+                                    : "9235:" + neighbor.asn,
                             neighbor.asn));
         }
         config.append("exit\n");

@@ -164,14 +164,24 @@ final class Neighbors implements AutoCloseable {
         open.routerId = neighbor.hostNumber;
         open.families = Family.ALL_MASK;
         open.sendsEndOfRib = true;
+        startRawSession(neighbor, open, new ByteWriter());
+    }
+
+    /** As {@link #startIdleSession}, but each connection sends {@code open} and then {@code updates}. */
+    void startRawSession(Neighbor neighbor, OpenMessage open, ByteWriter updates) throws IOException {
         ByteWriter messages = new ByteWriter();
         open.write(messages);
         MessageHeader.finishMessage(messages, MessageHeader.startMessage(messages, MessageHeader.KEEPALIVE));
-        namespace.writeFile("idle.sh", """
-                while sleep 0.5; do (exec 3<>/dev/tcp/198.51.100.%d/179; printf '%s' >&3; cat <&3 >/dev/null); done
+        HexFormat escapes = HexFormat.of().withPrefix("\\x");
+        // FRR refuses an extended message that it reads before it has handled the OPEN. The loop then connects again.
+        String name = "raw-" + neighbor.asn;
+        namespace.writeFile(name + ".sh", """
+                while sleep 0.5; do (exec 3<>/dev/tcp/198.51.100.%d/179; printf '%s' >&3; sleep 1; printf '%s' >&3; cat <&3 >/dev/null); done
                 """.formatted(
-                neighbor.hostNumber + 1, HexFormat.of().withPrefix("\\x").formatHex(messages.copyBytes())));
-        namespace.startProgram("idle", "bash idle.sh");
+                        neighbor.hostNumber + 1,
+                        escapes.formatHex(messages.copyBytes()),
+                        escapes.formatHex(updates.copyBytes())));
+        namespace.startProgram(name, "bash " + name + ".sh");
     }
 
     /** Returns the AS path and the communities of each received route, by "prefix to session". */

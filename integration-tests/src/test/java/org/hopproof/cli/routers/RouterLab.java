@@ -62,8 +62,14 @@ final class RouterLab implements AutoCloseable {
                 + " --router " + String.join(" --router ", listRouterAddresses())
                 + " --jvm-option=" + String.join(" --jvm-option=", JvmOptions.QUICK_START));
         for (String format : new String[] {"bird", "frr"}) {
-            runHopproof("tokens export --as 64510 --format " + format + " --output " + getTokenFile(format));
+            exportTokens(format);
         }
+    }
+
+    /** Writes {@link #getTokenFile}, with the two peers as the clients of {@link Neighbor#ROUTE_SERVER}. */
+    void exportTokens(String format) throws IOException {
+        runHopproof("tokens export --as 64510 --route-server 64506=64501,64504 --format " + format + " --output "
+                + getTokenFile(format));
     }
 
     static String readResource(String name) throws IOException {

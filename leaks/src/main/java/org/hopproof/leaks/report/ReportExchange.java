@@ -157,12 +157,6 @@ public final class ReportExchange {
                 .build();
     }
 
-    /** Returns whether the policy of the local network {@code asn} lists {@code neighbor} as one of these. */
-    public boolean isCustomerOrPeer(int asn, int neighbor) {
-        Relation relation = context.findRelation(asn, neighbor);
-        return relation == Relation.CUSTOMER || relation == Relation.PEER;
-    }
-
     /** Tells {@code accused}, which announces {@code routes} to {@code verifier}, that they are leaks. */
     public void sendAccusation(int verifier, int accused, List<Route> routes) {
         context.sendNotice(createNotice(Kind.ACCUSED, verifier, accused, routes));

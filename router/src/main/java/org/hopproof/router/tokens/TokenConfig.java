@@ -17,19 +17,40 @@ public final class TokenConfig {
 
     private static final int LAST_FRR_SEQUENCE_NUMBER = 65535;
 
+    /** An FRR command may have 4,096 characters. */
+    private static final int MAX_CLIENTS_PER_LINE = 100;
+
+    /** Selects a token by the first AS. Only a route server's map calls it, for that server's clients. */
+    private static final String CLIENT_MAP = "HOPPROOF-CLIENT-TOKENS";
+
     private TokenConfig() {}
 
-    /** Returns two BIRD filter functions, each taking the neighbor's ASN. */
-    public static String formatBird(LinkTokenList tokens) {
+    /**
+     * Returns BIRD filter functions that take the ASN of the session's peer. That for a direct neighbor does nothing on a route
+     * with the role of a route server, whichever ASN its caller passes.
+     */
+    public static String formatBird(LinkTokenList tokens, List<RouteServer> routeServers) {
         StringBuilder text = new StringBuilder("""
-                # hopproof link tokens of AS%d. Secret: this file lists every neighbor.
+                # hopproof link tokens of AS%1$d. Secret: this file lists every neighbor.
                 # Call the functions from the filters of each eBGP session, for example:
                 #   import filter { hopproof_tag_import(64501); accept; };
                 #   export filter { hopproof_tag_export(64501); accept; };
+                # For a transparent route server, the import filter calls hopproof_tag_route_server_import with its ASN.
+
+                function hopproof_tag_import(int neighbor_asn)
+                {
+                  if (%1$d, 9234, 1) ~ bgp_large_community then return false;
                 """.formatted(tokens.asn()));
-        appendBirdFunction(text, "hopproof_tag_import", tokens, TokenConfig::listImportCommunities);
-        appendBirdFunction(text, "hopproof_tag_export", tokens, TokenConfig::listExportCommunities);
-        return text.toString();
+        appendBirdCases(text, "neighbor_asn", tokens.links(), TokenConfig::listImportCommunities);
+        text.append("}\n\nfunction hopproof_tag_export(int neighbor_asn)\n{\n");
+        appendBirdCases(text, "neighbor_asn", tokens.links(), TokenConfig::listExportCommunities);
+        text.append("}\n\nfunction hopproof_tag_route_server_import(int server_asn)\n{\n");
+        for (RouteServer server : routeServers) {
+            text.append("  if server_asn = " + server.asn() + " then {\n");
+            appendBirdCases(text, "bgp_path.first", server.selectLinks(tokens), TokenConfig::listImportCommunities);
+            text.append("  }\n");
+        }
+        return text.append("  return false;\n}\n").toString();
     }
 
     static List<String> listImportCommunities(Link link) {
@@ -44,35 +65,45 @@ public final class TokenConfig {
                 .toList();
     }
 
-    private static void appendBirdFunction(
-            StringBuilder text, String name, LinkTokenList tokens, Function<Link, List<String>> communities) {
-        text.append("\nfunction ").append(name).append("(int neighbor_asn)\n{\n  case neighbor_asn {\n");
-        for (Link link : tokens.links()) {
+    private static void appendBirdCases(
+            StringBuilder text, String selector, List<Link> links, Function<Link, List<String>> communities) {
+        text.append("  case " + selector + " {\n");
+        for (Link link : links) {
             text.append("    ").append(link.neighbor()).append(": {");
             for (String community : communities.apply(link)) {
                 text.append(" bgp_large_community.add((%s));".formatted(community.replace(":", ", ")));
             }
             text.append(" }\n");
         }
-        text.append("    else: return false;\n  }\n  return true;\n}\n");
+        text.append("    else: return false;\n  }\n  return true;\n");
     }
 
     /**
-     * Returns two FRR route maps for each neighbor, and one that selects the import map by a route's first AS. Loading
-     * them again replaces the tokens in place.
+     * Returns two FRR route maps for each neighbor, and one for each route server. Loading them again replaces the tokens and
+     * those servers' clients in place.
      */
-    public static String formatFrr(LinkTokenList tokens) {
+    public static String formatFrr(LinkTokenList tokens, List<RouteServer> routeServers) {
         StringBuilder text = new StringBuilder("""
                 ! hopproof link tokens of AS%d. Secret: this file lists every neighbor.
                 ! Add 'call HOPPROOF-IMPORT-64501' and 'call HOPPROOF-EXPORT-64501' to the permit
                 ! entries of the inbound and the outbound route map of the neighbor AS64501.
-                ! For a transparent route server, the inbound map calls HOPPROOF-IMPORT-BY-FIRST-AS.
+                ! For the transparent route server AS64505, the inbound map calls HOPPROOF-IMPORT-VIA-64505.
                 """.formatted(tokens.asn()));
         for (Link link : tokens.links()) {
             appendTokenMap(text, "HOPPROOF-IMPORT-" + link.neighbor(), listImportCommunities(link));
             appendTokenMap(text, "HOPPROOF-EXPORT-" + link.neighbor(), listExportCommunities(link));
         }
-        appendFirstAsMaps(text, tokens);
+        // In files of 0.5.0, this map attached every neighbor's token for a route server. Its first entry now ends it.
+        text.append("!\nroute-map HOPPROOF-IMPORT-BY-FIRST-AS permit 1\n no match as-path\n no call\nexit\n");
+        if (!routeServers.isEmpty()) {
+            appendFirstAsMaps(
+                    text,
+                    routeServers.stream()
+                            .flatMap(server -> server.selectLinks(tokens).stream())
+                            .distinct()
+                            .toList());
+        }
+        routeServers.forEach(server -> appendRouteServerMap(text, server, tokens));
         return text.toString();
     }
 
@@ -81,8 +112,34 @@ public final class TokenConfig {
                 .formatted(name, String.join(" ", communities)));
     }
 
-    private static void appendFirstAsMaps(StringBuilder text, LinkTokenList tokens) {
-        Map<Long, List<Link>> groups = tokens.links().stream()
+    /** The list of clients is rewritten as a whole, so entries that an earlier load left in the other maps have no effect. */
+    private static void appendRouteServerMap(StringBuilder text, RouteServer server, LinkTokenList tokens) {
+        String listName = "HOPPROOF-CLIENTS-" + server.asn();
+        // Deleting a list that does not exist is an error.
+        text.append("""
+                !
+                bgp as-path access-list %1$s seq 65535 deny ^$
+                no bgp as-path access-list %1$s
+                bgp as-path access-list %1$s seq 65535 deny ^$
+                """.formatted(listName));
+        List<Link> links = server.selectLinks(tokens);
+        for (int start = 0; start < links.size(); start += MAX_CLIENTS_PER_LINE) {
+            text.append(links.subList(start, Math.min(links.size(), start + MAX_CLIENTS_PER_LINE)).stream()
+                    .map(link -> String.valueOf(link.neighbor()))
+                    .collect(Collectors.joining(
+                            "|",
+                            "bgp as-path access-list %s seq %d permit ^("
+                                    .formatted(listName, start / MAX_CLIENTS_PER_LINE + 1),
+                            ")_\n")));
+        }
+        String mapName = "HOPPROOF-IMPORT-VIA-" + server.asn();
+        text.append(
+                "route-map %s permit 10\n match as-path %s\n call %s\nexit\n".formatted(mapName, listName, CLIENT_MAP));
+        appendLastEntry(text, mapName);
+    }
+
+    private static void appendFirstAsMaps(StringBuilder text, List<Link> clientLinks) {
+        Map<Long, List<Link>> groups = clientLinks.stream()
                 .collect(Collectors.groupingBy(
                         link -> link.neighbor() % GROUP_COUNT, TreeMap::new, Collectors.toList()));
         groups.forEach((remainder, links) -> {
@@ -100,13 +157,13 @@ public final class TokenConfig {
             appendLastEntry(text, groupName);
             appendPathEntry(
                     text,
-                    "HOPPROOF-IMPORT-BY-FIRST-AS",
+                    CLIENT_MAP,
                     remainder + 1,
                     groupName,
                     "^([0-9]*%1$02d|%1$d)_".formatted(remainder),
                     groupName);
         });
-        appendLastEntry(text, "HOPPROOF-IMPORT-BY-FIRST-AS");
+        appendLastEntry(text, CLIENT_MAP);
     }
 
     private static void appendPathEntry(
