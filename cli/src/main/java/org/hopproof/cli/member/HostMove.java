@@ -158,6 +158,7 @@ record HostMove(NodeFiles files, List<RecoveryKey> recoveryKeys, ReportOptions r
 
     static String describeRefusal(int asn) {
         return "the log accepts none of the keys at hand for " + Asn.format(asn)
-                + "; give its current recovery key with --recovery-key, or have the network admitted";
+                + "; give its current recovery key with --recovery-key, or have the network admitted. If its node has"
+                + " never run, the log has no record: run 'hopproof init' again, and have the network revoked and admitted";
     }
 }

@@ -82,7 +82,14 @@ public final class RotateCommand {
     private static void updateAdmission(NodeFiles files, Admission admission) throws IOException {
         Path file = files.getHostFiles().getAdmissionFile();
         if (Files.exists(file) && Admission.load(file).asn() == admission.asn()) {
-            admission.save(file);
+            try {
+                admission.save(file);
+            } catch (IOException e) {
+                throw new IOException(
+                        "the new keys are in effect, but " + file + " still has the replaced ones (" + e.getMessage()
+                                + "); the node rewrites it at its next start",
+                        e);
+            }
         }
     }
 

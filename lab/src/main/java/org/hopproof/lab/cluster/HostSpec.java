@@ -2,6 +2,7 @@ package org.hopproof.lab.cluster;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
+import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -24,6 +25,7 @@ import org.hopproof.prover.state.proto.NetworkState;
  * @param standbyHosts the hosts over which those standbys are spread
  * @param isInitiallySealing whether those networks are provisioned with sealing enabled
  */
+@JsonIgnoreProperties(HostSpec.EARLIER_FIELD)
 public record HostSpec(
         String name,
         Address peerAddress,
@@ -35,9 +37,13 @@ public record HostSpec(
         int standbyCount,
         List<Endpoint> standbyHosts,
         boolean isInitiallySealing) {
+    /** Only a lab of version 0.4.0 or earlier has it. */
+    static final String EARLIER_FIELD = "replication_address";
+
     private static final int DERIVATION_INPUT_LENGTH = 52;
 
     /** The public part of a host. */
+    @JsonIgnoreProperties(EARLIER_FIELD)
     public record Endpoint(String name, Address streamAddress, Address httpAddress, Fingerprint fingerprint) {}
 
     /** Returns the hosts of one of {@link #asns}: this one, then its standbys. */

@@ -1,5 +1,6 @@
 package org.hopproof.lab.cluster;
 
+import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.core.JacksonException;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -11,6 +12,7 @@ import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.UnaryOperator;
 import org.hopproof.net.DurableFiles;
@@ -29,8 +31,9 @@ record LabFiles(Path directory) {
      * @param bundleCount the networks whose current bundle a relay holds
      * @param unstoredBundleCount the current bundles for which a relay has no memory
      * @param fillMillis the time from the end of a relay's warm-up to the last change of {@code bundleCount}
-     * @param figures as of the moment at which it applied {@code faultGeneration}
+     * @param figures as of the moment at which it applied {@code faultGeneration}. Version 0.4.0 wrote {@code counters} instead
      */
+    @JsonIgnoreProperties("counters")
     record Report(
             ProcessId process,
             boolean ready,
@@ -42,7 +45,11 @@ record LabFiles(Path directory) {
             int unstoredBundleCount,
             long fillMillis,
             long faultGeneration,
-            ProcessFigures figures) {}
+            ProcessFigures figures) {
+        Report {
+            figures = Objects.requireNonNullElse(figures, ProcessFigures.NONE);
+        }
+    }
 
     /** File locks belong to the whole JVM, so its threads take turns here first. */
     private static final Object FAULTS_MONITOR = new Object();

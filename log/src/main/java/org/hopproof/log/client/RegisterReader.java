@@ -32,8 +32,10 @@ final class RegisterReader {
     /** A periodic read keeps the schedule that relays see, and a first one gets its snapshot from a relay, so both begin with a head read. */
     CompletableFuture<RegisterSync> readRegisters(Directory known, boolean isPeriodic) {
         CiphertextHash digest = CiphertextHash.ZERO;
+        // The digest does not show that a record lists a host again, and a host without any has no verdict to lose.
+        boolean areAllDenied = queries.stream().allMatch(query -> CiphertextHash.ZERO.equals(query.knownHash()));
         for (RegisterQuery query : queries) {
-            if (query.knownHash() == null) {
+            if (query.knownHash() == null || areAllDenied) {
                 return isPeriodic || known.getHeight() == 0
                         ? sender.apply(known, new SyncRequest(known.getHeight(), null, List.of(), isPeriodic))
                                 .thenCompose(synced -> sendQueries(synced.directory()))

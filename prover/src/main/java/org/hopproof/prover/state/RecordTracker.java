@@ -59,6 +59,7 @@ final class RecordTracker {
 
     private LogView logView;
     private boolean isDenied;
+    private int deniedAdmissionRevision;
     private boolean isCiphertextLost;
     private boolean isStatusCurrent;
 
@@ -106,19 +107,33 @@ final class RecordTracker {
         }
     }
 
+    /** A replica's digest omits a denied register, so the query must add nothing to the host's. */
     RegisterQuery createQuery() {
-        return new RegisterQuery(origin.asn(), knownHash);
+        return new RegisterQuery(origin.asn(), isDenialCurrent() ? CiphertextHash.ZERO : knownHash);
+    }
+
+    /** The digest shows no admission, so a denial holds only until the next one. */
+    private boolean isDenialCurrent() {
+        return isDenied && deniedAdmissionRevision == getAdmissionRevision();
+    }
+
+    private int getAdmissionRevision() {
+        int index = getDirectory().findIndex(origin.asn());
+        return index < 0 ? 0 : getDirectory().getAdmissionRevision(index);
     }
 
     /** Returns false if only the time has changed. {@code read} is null for the query's hash. */
     boolean applySync(LogView newView, @Nullable RegisterRead read) {
         boolean isUnchanged = isStatusCurrent && !isDenied && read == null && newView.directory() == getDirectory();
+        boolean wasDenialAssumed = read == null && isDenialCurrent();
         logView = newView;
         if (isUnchanged) {
             return false;
         }
-        isDenied = read instanceof RegisterRead.Denied;
-        if (read instanceof RegisterRead.Present present) {
+        isDenied = wasDenialAssumed || read instanceof RegisterRead.Denied;
+        if (read instanceof RegisterRead.Denied) {
+            deniedAdmissionRevision = getAdmissionRevision();
+        } else if (read instanceof RegisterRead.Present present) {
             knownHash = present.hash();
             isCiphertextLost = false;
             register = decodeRegister(present.hash(), present.ciphertext());
@@ -174,8 +189,13 @@ final class RecordTracker {
         if (index < 0 || !directory.isMember(index)) {
             return StateStatus.NOT_ADMITTED;
         }
-        if (isDenied) {
+        if (isDenialCurrent()) {
             return StateStatus.REMOVED;
+        }
+        if (isDenied) {
+            // After an admission no write begins until the next sync has shown whether the record lists this host.
+            content = null;
+            return StateStatus.STARTING;
         }
         if (register.failure != null) {
             detail = register.detail;
