@@ -258,15 +258,10 @@ final class CandidateRoutes implements RouteStore.Owner {
 
     /** {@code hasPath} is false for an internal route. */
     private void setRoute(int index, int setId, boolean hasPath) {
-        if (hasPath && isHeld(index) && repeatsHeldPath(index, setId)) {
-            store.setAttributes(index, setId);
-            returnedRoutes.onRouteChange(index);
-            return;
-        }
         if (!hasPath || isRelayedRejection(index)) {
             setVerdictCode(index, NO_VERDICT);
         }
-        if (verdictCodes[index] == RouteVerdict.NOT_EVALUATED && !store.isPending(index)) {
+        if (verdictCodes[index] == RouteVerdict.NOT_EVALUATED && !store.isPending(index) && !store.hasHadLeak(index)) {
             // A repetition of a refused route is verified at once, ahead of the retries.
             store.setAttributes(index, setId);
             store.unwatchRoute(index);
@@ -280,15 +275,6 @@ final class CandidateRoutes implements RouteStore.Owner {
         }
         updateUsability(index);
         returnedRoutes.onRouteChange(index);
-    }
-
-    /**
-     * Returns whether the announcement changes neither the path nor the session of a held leak. The leak then stays watched
-     * as it was, since a new evaluation would end its hold, and any neighbor could cause one by changing a community.
-     */
-    private boolean repeatsHeldPath(int index, int setId) {
-        return !isRelayedRejection(index)
-                && hasPathOf(index, encoder.readVerifiedRoute(attributeTable.getAttributes(sets.getDetail(setId))));
     }
 
     /** Returns whether the route at {@code index} has the role and the well-formed path of {@code other}, prepends aside. */

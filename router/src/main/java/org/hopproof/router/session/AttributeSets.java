@@ -31,7 +31,11 @@ public final class AttributeSets {
     private static final int ORIGIN = 4;
 
     private static final int DETAIL = 5;
-    private static final int ENTRY_LENGTH = 6;
+
+    /** {@link VerifiedFields#hashPath}, if the routes are verified. */
+    private static final int PATH_HASH = 6;
+
+    private static final int ENTRY_LENGTH = 7;
 
     private static final Role[] ROLES = Role.values();
 
@@ -93,6 +97,7 @@ public final class AttributeSets {
         setWord(id, DIGEST_HIGH, update.getDigestHigh());
         setWord(id, DIGEST_LOW, update.getDigestLow() ^ context);
         setWord(id, FIELD_HASH, route == null ? 0 : VerifiedFields.hashFields(route));
+        setWord(id, PATH_HASH, route == null ? 0 : VerifiedFields.hashPath(route));
         setWord(id, USAGE, (long) ABSENT << Integer.SIZE);
         long session = route == null ? 0 : (long) findNeighborAsn(route) << Integer.SIZE | route.role.ordinal();
         setWord(id, ORIGIN, session | (long) kind << Byte.SIZE);
@@ -148,6 +153,10 @@ public final class AttributeSets {
 
     long getFieldHash(int id) {
         return getWord(id, FIELD_HASH);
+    }
+
+    long getPathHash(int id) {
+        return getWord(id, PATH_HASH);
     }
 
     /** Returns the store's handle of a route that the verifier is known to watch with these attributes, or {@link #ABSENT}. */

@@ -12,7 +12,7 @@ import org.hopproof.verifier.VerifierClient;
 /**
  * A connection's session on one of the verifier's event loops. Routes go to its {@link PartitionWorker} in batches, and
  * verdicts come back in batches. Each announcement gets a new id, and a withdrawn id is reused only once its batch has
- * come back, so a verdict that was under way cannot reach another route.
+ * come back, so a verdict that was under way cannot reach another route. Only a leak with an unchanged path keeps its id.
  *
  * <p>Runs on the connection's event loop, except for the methods that read an id's route, which the worker also calls.
  */

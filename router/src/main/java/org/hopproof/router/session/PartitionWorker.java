@@ -82,8 +82,8 @@ final class PartitionWorker implements VerdictListener, PrefixSource {
                         withdrawnIds.add(routeId);
                     } else if (operation >= 0) {
                         announceAlike(session, routeId, operation);
-                    } else if (!tryAnnounce(session, routeId, route)) {
-                        keepRefusedRoute(routeId, words, fieldOffset);
+                    } else {
+                        announceFields(session, routeId, words, fieldOffset);
                     }
                 }
             } finally {
@@ -103,6 +103,16 @@ final class PartitionWorker implements VerdictListener, PrefixSource {
         target.withdraw(routeId);
         refusedRoutes.removeRoute(routeId);
         overflowIds.clear(routeId);
+    }
+
+    /** Announces {@link #route}, whose fields start at {@code fieldOffset}. It may replace a refused announcement of its id. */
+    private void announceFields(VerifierSession target, int routeId, int[] words, int fieldOffset) {
+        if (!refusedRoutes.isEmpty()) {
+            refusedRoutes.removeRoute(routeId);
+        }
+        if (!tryAnnounce(target, routeId, route)) {
+            keepRefusedRoute(routeId, words, fieldOffset);
+        }
     }
 
     private void announceAlike(VerifierSession target, int routeId, int templateRouteId) {

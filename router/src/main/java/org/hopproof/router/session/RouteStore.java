@@ -82,6 +82,9 @@ public final class RouteStore {
     /** Those of {@link #suspectIndices} with a malformed path. */
     private final BitSet malformedIndices = new BitSet(0);
 
+    /** The watched routes that have had a leak, and no Valid since. The verifier knows whether it still stands. */
+    private final BitSet leakIndices = new BitSet(0);
+
     /** The route ids that the partitions may hold. */
     private int routeIdCount;
 
@@ -156,6 +159,10 @@ public final class RouteStore {
                 setAttributes(index, setId);
                 return;
             }
+            if (hasHadLeak(index) && sets.getPathHash(getWatchedSetId(index)) == sets.getPathHash(setId)) {
+                repeatLeak(index, setId);
+                return;
+            }
             unwatchRoute(index);
         }
         setAttributes(index, setId);
@@ -168,6 +175,25 @@ public final class RouteStore {
         boolean isNewPath = partition.announceRoute(
                 routeId, template == ABSENT ? ABSENT : template % MAX_ROUTE_ID_COUNT, fieldHash);
         setState(index, isNewPath ? PENDING_ON_NEW_PATH : PENDING, partitionIndex * MAX_ROUTE_ID_COUNT + routeId);
+    }
+
+    /** Keeps the route's id, so that the verifier keeps its leak, hold or lapse. Any neighbor could end it by a new community. */
+    private void repeatLeak(int index, int setId) {
+        int handle = getHandle(words.get(index));
+        clearTemplate(getWatchedSetId(index), handle);
+        setAttributes(index, setId);
+        if (watchedSetIds.containsKey(index)) {
+            sets.removeReference(watchedSetIds.remove(index));
+        }
+        boolean isNewPath = connection
+                .getPartition(handle / MAX_ROUTE_ID_COUNT)
+                .announceRoute(handle % MAX_ROUTE_ID_COUNT, ABSENT, sets.getFieldHash(setId));
+        setState(index, isNewPath ? PENDING_ON_NEW_PATH : PENDING, handle);
+    }
+
+    /** Returns whether {@link #unwatchRoute} may end a leak that is proven, held or lapsed. */
+    public boolean hasHadLeak(int index) {
+        return leakIndices.get(index);
     }
 
     public boolean isPending(int index) {
@@ -212,6 +238,7 @@ public final class RouteStore {
                 .withdrawRoute(getHandle(word) % MAX_ROUTE_ID_COUNT);
         clearTemplate(setId, getHandle(word));
         setState(index, UNWATCHED, 0);
+        leakIndices.clear(index);
         if (!isClosed) {
             withdrawalCounts.addTo(index, 1);
         }
@@ -252,6 +279,9 @@ public final class RouteStore {
         }
         suspectIndices.set(index, code != RouteVerdict.VALID && code != RouteVerdict.UNKNOWN);
         malformedIndices.set(index, code == RouteVerdict.MALFORMED);
+        if (code == RouteVerdict.LEAK || code == RouteVerdict.VALID) {
+            leakIndices.set(index, code == RouteVerdict.LEAK);
+        }
         owner.onVerdict(index, code, leaker, state != DECIDED);
     }
 

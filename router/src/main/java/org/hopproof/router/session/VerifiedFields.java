@@ -50,6 +50,17 @@ final class VerifiedFields {
         return SecretHash.finishHash(SecretHash.addWord(hash, communityHash)) | 1;
     }
 
+    /** Like {@link #hashFields}, without the communities and the prepends. */
+    static long hashPath(Update route) {
+        long hash = SecretHash.addWord(0, (long) route.neighborAsn << 32 | encodeFlags(route));
+        for (int index = 0; index < route.pathLength; index++) {
+            if (index == 0 || route.path[index] != route.path[index - 1]) {
+                hash = SecretHash.addWord(hash, route.path[index]);
+            }
+        }
+        return SecretHash.finishHash(hash);
+    }
+
     private static int encodeFlags(Update route) {
         return (route.hasAsSet ? 1 << Byte.SIZE : 0) | route.role.ordinal();
     }

@@ -66,11 +66,25 @@ class HeldRejectionTest extends BgpSessionTestBase {
         reportStaleLog(true);
 
         router.send(encodeRoute(6, encodePath(LEAKER, LEAKER, 64500) + encodeCommunities(1, 2, 3)));
-        assertThat(verifier.announcements).hasSize(1);
-        assertThat(router.receiveMessages()).containsExactly(HELD_REJECTION);
+        assertThat(verifier.withdrawalCount).isZero();
+        assertThat(reportStaleLog(true)).containsExactly(HELD_REJECTION);
 
         router.send(encodeRoute(6, encodePath(LEAKER, 7)));
+        assertThat(verifier.withdrawalCount).isOne();
         assertThat(reportStaleLog(false)).endsWith("-6 192.0.2.0/24");
+    }
+
+    /** A router that filters sends a released leak again, without the tag of its filter. */
+    @Test
+    void repetitionOfAReleasedLeakIsNoWithdrawal() {
+        exchange(router, LEAK);
+        reportStaleLog(true);
+        reportStaleLog(false);
+
+        router.send(LEAK);
+        router.send(encodeRoute(6, encodePath(LEAKER, 64500) + encodeCommunities(1, 2, 3)));
+
+        assertThat(verifier.withdrawalCount).isZero();
     }
 
     @Test

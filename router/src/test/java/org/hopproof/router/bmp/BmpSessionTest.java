@@ -110,6 +110,25 @@ class BmpSessionTest {
     }
 
     @Test
+    void leakKeepsItsRouteIdUntilItsPathChanges() {
+        sendUpdate(0, 64501, ROUTE);
+        verifier.reportVerdicts(Verdict.INVALID);
+
+        for (int value = 0; value < 3; value++) {
+            sendUpdate(
+                    0,
+                    64501,
+                    encodeUpdate("", encodePath(64501, 64500, 64500) + encodeCommunities(1, 2, value), PREFIX));
+            assertThat(getLastAnnouncement().communities[2]).isEqualTo(value);
+        }
+
+        assertThat(verifier.withdrawalCount).isZero();
+        sendUpdate(0, 64501, encodeUpdate("", encodePath(64501, 7), PREFIX));
+        assertThat(verifier.withdrawalCount).isOne();
+        assertThat(verifier.getWatchedRoutes()).containsExactly("192.0.2.0/24 64501 7");
+    }
+
+    @Test
     void keepsAPrefixReadableUntilTheVerifierHasAppliedItsWithdrawal() {
         sendUpdate(0, 64501, ROUTE);
         List<Runnable> tasks = new ArrayList<>();

@@ -50,6 +50,9 @@ public final class ManualVerifier implements Verifier {
     /** The number of {@link #announcements} that only named another route. */
     public int alikeCount;
 
+    /** The number of watched routes that were withdrawn, and not replaced under their id. */
+    public int withdrawalCount;
+
     /** Past this many routes of all sessions, an announcement is refused as by the real verifier. */
     public int maxWatchedRouteCount = Integer.MAX_VALUE;
 
@@ -122,7 +125,7 @@ public final class ManualVerifier implements Verifier {
 
         @Override
         public void announce(long routeId, Update update) {
-            withdraw(routeId);
+            removeRoute(routeId);
             if (sessions.stream().mapToInt(session -> session.routes.size()).sum() >= maxWatchedRouteCount) {
                 listener.onVerdict(routeId, RouteTable.TABLE_FULL);
                 return;
@@ -149,6 +152,11 @@ public final class ManualVerifier implements Verifier {
 
         @Override
         public void withdraw(long routeId) {
+            withdrawalCount += routes.containsKey(routeId) ? 1 : 0;
+            removeRoute(routeId);
+        }
+
+        private void removeRoute(long routeId) {
             routes.remove(routeId);
             reportedVerdicts.remove(routeId);
         }
