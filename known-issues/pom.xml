@@ -11,7 +11,7 @@
   <description>Reproductions of the known issues on real processes, which are expected to fail</description>
 
   <properties>
-    <test.threadsPerCore>0.2</test.threadsPerCore>
+    <test.threadsPerCore>0.5</test.threadsPerCore>
   </properties>
 
   <dependencies>
@@ -27,6 +27,28 @@
       <artifactId>hopproof-net</artifactId>
       <version>${project.version}</version>
       <type>test-jar</type>
+      <scope>test</scope>
+    </dependency>
+    <!-- Makes this module the last of a parallel build, because the scripts' load would disturb the timing of other tests. -->
+    <dependency>
+      <groupId>org.hopproof</groupId>
+      <artifactId>hopproof-integration-tests</artifactId>
+      <version>${project.version}</version>
+      <type>pom</type>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>org.hopproof</groupId>
+      <artifactId>hopproof-promises</artifactId>
+      <version>${project.version}</version>
+      <type>pom</type>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>org.hopproof</groupId>
+      <artifactId>hopproof-benchmarks</artifactId>
+      <version>${project.version}</version>
+      <type>pom</type>
       <scope>test</scope>
     </dependency>
   </dependencies>

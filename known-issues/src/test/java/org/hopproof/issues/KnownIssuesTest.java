@@ -20,13 +20,13 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 /**
  * Runs each command of {@code cases.txt} in a network namespace of its own, which needs root. A script exits with 0 if
- * the promise holds, 1 if the bug shows and 2 if its set-up fails.
+ * the promise holds, 1 if the bug shows and 2 if its set-up fails. The file lists the longest commands first.
  */
 @Execution(ExecutionMode.CONCURRENT)
 class KnownIssuesTest {
     private static final Path ROOT = Path.of(System.getProperty("hopproof.root"));
     private static final Path SCRIPTS = ROOT.resolve("known-issues/scripts");
-    private static final int TIMEOUT_MINUTES = 10;
+    private static final int TIMEOUT_MINUTES = 6;
 
     /** A JVM names a file after its process id, which JVMs in other PID namespaces have too. */
     private static final String NAMESPACE_SCRIPT = """
@@ -41,8 +41,8 @@ class KnownIssuesTest {
     }
 
     @Test
-    void everyCaseHasItsScriptAndARowInTheManual() throws IOException {
-        String page = Files.readString(ROOT.resolve("docs/known-issues.md"));
+    void everyCaseHasItsScriptAndARowInTheReadme() throws IOException {
+        String page = Files.readString(ROOT.resolve("README.md"));
         for (String command : listCommands()) {
             Path script = SCRIPTS.resolve(command.split(" ", 2)[0]);
             assertThat(script).isRegularFile();

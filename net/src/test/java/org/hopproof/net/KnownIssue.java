@@ -10,7 +10,7 @@ import org.junit.jupiter.api.extension.TestExecutionExceptionHandler;
 import org.opentest4j.TestAbortedException;
 
 /**
- * Marks a test that shows a row of docs/known-issues.md, and is expected to fail. A failed assertion is reported as
+ * Marks a test that shows a known issue of README.md, and is expected to fail. A failed assertion is reported as
  * a skipped test. The test may also pass, since a race does not show in every run. Any other exception fails the build.
  */
 @Target(ElementType.METHOD)

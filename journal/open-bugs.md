@@ -1,0 +1,313 @@
+# Open bugs that models found in 0.6.0
+
+Three models that wrote none of the product tested commit 09f103b8: the core, the connectors and the operator's tools. Each script showed its bug in at least two runs, and passed with `--control`, which omits the trigger.
+No fix has been attempted for those below. The README lists all open bugs; the docstrings of the other scripts describe theirs.
+
+Run a script from the root of a built checkout, as root: `python3 known-issues/scripts/SCRIPT`. It exits with 1 if the bug shows, and with 2 if its set-up fails.
+A "shared host" has several networks, which `backup --as` and `restore --move` have put there. "By reading" and "by the code" mark what was not run.
+After a fix, delete the bug's script, its lines in `cases.txt`, its row in the README and its section here.
+
+## The core
+
+### Routes that arrive before the first sync discard their saved answers
+
+- **Script:** `history/early_routes_discard_saved_answers.py [--observer] [--routes N] [--control]`, 100 s.
+- **Kind:** broken promise, lost data. **Promise:** recovery.md: after a restart a host "decides its known paths even while every relay and every other host is down".
+- **Trigger:** a host restarts with a `links.bin` of 2 MB (a full table has 8 MB). Its router reconnects and announces its table before the first sync, which the script delays by refusing the connections to the replicas. The relay and the prover are down.
+- **Expected:** 2,000 known paths are `valid`. **Got:** 214 and 265 of them are still `unknown` 35 s later. The host logs "restored 1786 answers", without a warning.
+- **Repeated:** 2 of 2, on a busy machine. With a file of 0.6 MB and no delay of the sync: 0 of 2. **Control** (the router connects after the sync): all 2,000 are restored and `valid`.
+- **Cause:** `CacheSaver` restores the links on its own thread after the first sync, and the same sync lets the event loops evaluate. An evaluation adds an empty link (`AnswerFetcher.findOrAddEnd`), and `LinkCodec.decodeLinks` skips each link that the cache already has.
+  By reading, the skipped link also loses its answer, lookup and link tokens, and the next save makes that permanent. A route without tokens then needs the prover's budget again.
+
+### `rotate keys` beside a policy change breaks the network's live peerings until the host restarts
+
+- **Script:** `history/rotation_during_change_breaks_peerings.py [--no-faults] [--control]`, 150 s. It needs a loop device and `fsfreeze`.
+- **Kind:** wrong answer. **Promise:** a peering that both ends list is confirmed with a token; recovery.md: peerings may be Unknown only until the epoch 10 s after the rotation.
+- **Trigger:** a host learns of `rotate keys` while it builds the tree of a change. The network does not seal. No fault is needed.
+- **Expected:** a route over its peering, with both ends' link tokens, is `valid`. **Got:** `unknown (peering_unconfirmed)` 45 s later, and still 35 s after a further epoch. The host stays `ready`. Its restart repairs it.
+  A verifier that had opened the peer's claim notices it only after the peer's next epoch.
+- **Repeated:** 2 of 2, at the first rotation, with a pause and one slow disk write, which align the race. With `--no-faults`, at the 27th rotation, so a pass of that variant proves nothing.
+  **Control** (the same pause and slow write, without the concurrent change): `valid` after 5 of 5 rotations.
+- **Cause (by reading):** `ViewDispatcher.beginViews` publishes the new `KeyDirectory`, and only `applyView` sets the new keys; `StateDriver.handleSync` saves the record to disk between the two.
+  A build that ends in that window calls `NetworkTrees.update`, so `CommittedPolicy.refreshKeys` derives the pair secrets from the old private key and files them under the new directory.
+  `refreshKeys` then finds nothing to do, and each later epoch copies them (`findPairSecret`). A `LazyTree` also combines the keys of its creation with the directory of its build.
+
+### After `guess_limit` is raised from 0 in `node.toml`, the commands of a stopped node fail
+
+- **Script:** `history/stopped_node_command_needs_relay.py [--control]`, 80 s.
+- **Kind:** broken promise. **Promise:** recovery.md: `rotate` and `standby` need "no running node".
+- **Trigger:** the operator stops a sealing network's node, changes `guess_limit` from 0 to 32, and runs a command before the start. Nothing else is down.
+- **Expected:** success. **Got:** `rotate credential`, `rotate keys`, `recovery-key create` and `standby add` exit with 1 and "the change needs a new sealed epoch; nothing has changed", also when repeated. The message names neither the setting nor a remedy.
+- **Repeated:** 2 of 2. **Control** (no edit): all five commands succeed.
+- **Cause:** `RecordSession.openAsHost` writes the file's limits with the command (`WriteDraft.addOwnEntry`). They switch on lookup tokens, which needs an epoch whose bundle must reach a relay, and a command has none (`ViewCollector.publishBundle`). These commands are not forced.
+
+### A host whose clock is ahead deletes other exemptions that have not expired
+
+- **Script:** `history/clock_ahead_deletes_exemption.py [--control]`, 50 s. It needs libfaketime.
+- **Kind:** lost data. **Promise:** no change is lost, and an exemption lasts until it expires.
+- **Trigger:** an exemption is added for an hour. A standby's clock is two hours ahead while it adds another, and is then corrected.
+- **Expected:** both are listed. **Got:** the first is gone from the record, also at the host whose clock was always right.
+- **Repeated:** 2 of 2. **Control** (the right clock): both stay.
+- **Cause:** `EnforcementChanges.addExemption` deletes the shared exemptions that have expired on the writer's wall clock.
+
+### A step back of the clock makes a host accept retired link tokens again
+
+- **Script:** `history/clock_behind_revives_tokens.py [--control]`, 80 s. It needs libfaketime.
+- **Kind:** security, wrong answer. **Promise:** the previous token key works only during its overlap.
+- **Trigger:** a network with `guess_limit = 0` rotates its tokens with an overlap of 5 s. After the overlap it commits an epoch, and refuses an old token. Its host's clock then steps back ten minutes.
+- **Expected:** old tokens stay refused. **Got:** the host answers a question with one, and the route is `valid`.
+- **Repeated:** 2 of 2. **Control** (no step): refused.
+- **Cause:** no write removes `previous_token_key` after its overlap, and `Budget.isInOverlap` reads only the wall clock. A machine that boots with an early date should therefore revive it at any later time.
+
+### A node that starts during a `--config` command exits with 2, so systemd leaves it down
+
+- **Script:** `history/command_blocks_node_start.py [--control]`, 45 s.
+- **Kind:** crash. **Promise:** the units restart a failed daemon, and exit status 2 means bad input; these commands work with or without a running node.
+- **Trigger:** the node has crashed or is being restarted, and `rotate keys` begins 0.5 s before its next start.
+- **Expected:** the node starts, or exits with a status that is retried. **Got:** status 2 and "a node is running on .../data; stop it first", although none is. The unit has `RestartPreventExitStatus=2`; the script runs no systemd.
+- **Repeated:** 2 of 2. **Control** (the start follows the command): the node becomes ready.
+- **Cause:** `RecordSession.openForNode` takes the node's lock whenever it is free, and holds it for the whole command. `DataDirectoryLock.acquire` does not wait, and raises `BadInputException`.
+  `rotate credential`, `standby add`, `standby remove` and `recovery-key create` open the same session.
+
+## The connectors
+
+### BIRD 3 keeps denying valid routes after a repair, or keeps using a leak
+
+- **Script:** `filters/bird3_keeps_withdrawn_fact.py [--second-leak --count 800000]`, 120 s.
+- Wrong answer; a filter denies a path only if current facts prove its leak, and reflects a change within 30 s. Plain use, without a fault.
+- Trigger: the facts change over RTR while BIRD 3.1.8 still checks its table against the previous change.
+  An origin of 200,000 prefixes drops its provider and lists it again at once. With `--second-leak`, two leaks over different hops arrive 0.3 s apart on a session with 800,000 routes.
+- Expected: the routes follow the last facts. Got: 20,483 and 19,137 valid routes are denied 60 s after the repair, and the count does not fall.
+  The node has no leak, no pattern and **no warning**, and BIRD's own fact table is empty. With `--second-leak`, the second leak stays in use (`status` warns).
+  `birdc reload filters in SESSION` corrects both.
+- Repeated 2 of 2 times for each variant. The controls wait 15 s between the changes. BIRD 2 with a generated filter passes (`--kind bird`).
+- Cause: BIRD does not check again the routes that its running pass has already visited. Probably an ASPA change requests a reimport without a feeding request, which
+  `rt_export_refeed_feeder` drops; that is inferred from other BIRD 3 sources, not from 3.1.8's. `RtrSession.sendPending` notifies each change once and at once, and `bird-rtr.conf` settles for only 100 ms.
+  `RouterInspection` looks only at listed leaks, so a route that has the tag `7909:13` without a leak goes unnoticed.
+
+### With two routers, the limit keeps a large leak in use although every prefix has a valid route
+
+- **Script:** `filters/limit_ignores_other_router.py [--same-router] [--kind bird3] [--trigger outage] [--count 200000]`, 130 s.
+- Wrong answer; the limit keeps a leak only if its prefixes would have no route. Plain use, without a fault.
+- Trigger: two routers with iBGP. A customer leaks over 25,000 prefixes at the first, and a provider announces all of them, at either router.
+  The leak is in use for a while: the mode changes from `report-only` to `enforce`, or the node was down for 35 s.
+- Expected: the leak is rejected, since no prefix becomes unreachable. Got: all 30,000 (or 200,000) stay in use as `over_limit` and `not_in_filter`. `status` says that they would have no route.
+- Repeated on FRR 2 of 2 times, and 2 of 2 with `--same-router`. With 200,000 prefixes: once on FRR after an outage, and 2 of 2 on BIRD 3 (one in part, probably because BIRD 3 missed a change of the facts).
+  It is a race: 30,000 prefixes after an outage or a restart, and a newly arriving leak of 30,000 or 100,000, were rejected. The control has no iBGP session.
+- Cause: `CandidateInspector` and `PeerInspector.hasOtherRoute` search only one router's table. iBGP sends only the best route, so while the leak is best, one router sees nothing else.
+  `NetworkFilter.pollInspections` releases that router's prefixes for the whole network, which keeps the leak best. Rejections over BGP ask `NetworkRouters`; filters do not.
+
+### A full-table leak switches off OpenBGPD's whole filter
+
+- **Script:** `filters/openbgpd_full_table_leak.py`, 170 s.
+- Wrong answer; a filter removes the whole leak, and the watcher empties it only without a host. Plain use, without a fault.
+- Trigger: a customer leaks 1,200,000 prefixes, a fifth of them IPv6. A default route keeps the limit from applying. The threshold is about 1,050,000 such prefixes, over all leaks.
+- Expected: they are denied. Got: the watcher warns that "no host responds" and loads the empty filter. All 1,200,000 go to the provider, and an unrelated leak that was denied is used again.
+- Repeated 2 of 2 times. The control leaks 200,000. Some of those stayed in use, probably by a [missed reload](bug-openbgpd-misses-last-reload.md), so the script judges by the unrelated leak.
+- Cause: `FilterEndpoint.Report.configuration` is one JSON string, and `ApiClient.send` keeps Jackson's limit of 20,000,000 characters. `FilterWatcher.runStep` takes that error for an outage.
+
+### While the index of leaks is full, import filters deny no new leak
+
+- **Script:** `filters/full_index_hides_leak.py`, 130 s.
+- Wrong answer; leaks.md: past the limit, "Routes are rejected, but not listed".
+- Trigger: a customer leaks 1,000,000 prefixes to a node with a heap of 512 MiB, whose index holds about 840,000. They are denied, but stay in the router's table and so in the index. A peer then leaks one prefix.
+- Expected: it is denied. Got: it is installed and announced 45 s later, although the node proves it. The only warning says that routes "are not listed".
+- Repeated 2 of 2 times. The control leaks 200,000. By reading, the threshold grows with the heap, and each router's copy of a leak counts.
+- Cause: `LeakGroups.collectGroups` takes facts only from indexed routes, and `LeakIndex.addLeak` indexes none past the limit, not even the first of a new link.
+  By reading, an unindexed exempt route is not kept either, and OpenBGPD denies no unindexed prefix.
+
+### A reset of the router's session to the node denies exempt routes and those over the limit
+
+- **Script:** `filters/session_reset_denies_kept_route.py [--limit] [--trigger pause]`, 110 s.
+- Wrong answer; exempt routes and those over the limit stay in use. An ordinary fault.
+- Trigger: `birdc restart hopproof`, or a pause of the node for 35 s, while a fact also covers routes that are exempt or over the limit.
+- Expected: those stay in use. Got: the exempt route, or all 30,000 prefixes without another route, are withdrawn from the neighbors for 1 to 4 s, until the node has the table again. By reading, up to 23 s.
+- Repeated 2 of 2 times with the exemption, and 3 of 3 with `--limit` (BIRD 3, BIRD 2, and the pause). It did not show after SIGTERM, nor in two attempts on FRR.
+- Cause: `FactTable.setLeaks` forgets kept groups at once, while their pattern lasts 23 s more. A pattern that was withheld for the limit even becomes active.
+
+### Over BMP, the network's own default route does not count as a covering route
+
+- **Script:** `filters/bmp_ignores_internal_default.py [--kind frr10]`, 90 s.
+- Wrong answer; routers.md, on the limit: a prefix with "a covering one, such as a default route, does not count". Plain use, without a fault.
+- Trigger: FRR has a default route that another router of the network originates over iBGP. A customer leaks 30,000 prefixes.
+- Expected: rejected, as on BIRD 3 (`--kind bird3`). Got: all 30,000 stay in the kernel as `over_limit`.
+- Repeated 2 of 2 times, on FRR 8 and 10. The control gives the default route the provider's ASN.
+- `filtering/frr.conf` has since moved to BGP, so the script configures BMP itself.
+- Cause: `MessageHandler.prepareRoute` treats an internal route with an empty path as a withdrawal, so `PeerInspector.hasOtherRoute` cannot find it.
+
+## The operator's tools
+
+### `log resume` loses acknowledged changes if a record's length in `raft.wal` is damaged
+
+- **Script:** `record/resume_trusts_damaged_wal.py`
+- Lost data. log.md and the command's own output: nothing is lost unless a disk is an old copy or dropped synced writes.
+- Trigger: one of three replicas is down during two changes. After a power failure a second stays away, and the third has one flipped bit in a length in the middle of `raft.wal`. The member's `data/` is lost; with it, the host would write its record back.
+- Expected: a refusal, as for a flipped bit in the checksum (the control). Got: exit status 0, and the customers are `[64510]`, not `[64510, 64511, 64512]`. The absent replica returns and drops its copy. No `raft.wal.corrupt` keeps the intact later records.
+- Cause: `Records.isFollowedByData` trusts the length, which no checksum covers. A length of 0, a negative one or one past the end counts as a torn write, so `RaftFile.isIntact` is true.
+
+### `restore --move` of a shared host takes back a network that has left it, and evicts its host
+
+- **Script:** `record/restore_takes_departed_network.py`
+- Lost access, outage. recovery.md: `move` leaves alone networks that have left; `restore --move` drops hosts "as 'move' does". No fault is needed.
+- Trigger: a network leaves by `standby add` and `standby remove`. The shared host is backed up **after** that, with its recovery key, and restored with `--move`.
+- Expected: only the remaining network moves. Got: "Restored 2 network(s)" without a warning. The departed network's own host is `moved`, and the host that it had removed serves it.
+- Cause: `BackupCommand.readBackup` saves every entry of `access.json`. `HostRestore.restoreNetworks` gives every denied network to the recovery key; only `HostMove.replaceHostKey` exempts those that have left. By the code, a plain `restore` lists the removed key again.
+
+### After a forced recovery, the host with the later record is locked out, and each remedy demands the other
+
+- **Script:** `record/forced_recovery_locks_out_host.py`
+- Hang. recovery.md: "The log lost the addition of that host: restore it with the recovery key; its cache stays".
+- Trigger: `move`, then a change of providers. A forced recovery from a replica with a damaged `raft.wal` and a complete history, as step 1 allows.
+- Expected: the recovery key lists the host. Got: the node is `moved`, refuses `policy set` and advises `restore`. `restore`, `restore --move` and `move` exit with 1 and advise `policy set`. With a change of customers instead (the control), the remedy works.
+- Cause: `RecoveryKey.submitChanges` opens a session without the cache. Its status is `COMMITMENT_LOST`, in which `StateSynchronizer.selectRequests` refuses a change of hosts. It resembles the [waiting import](bug-waiting-import-has-no-remedy.md), whose fix came later and may apply.
+
+### A repeated `restore --move` gives the network back to the replaced host for a while
+
+- **Script:** `record/repeated_restore_relists_old_key.py`
+- Security. An interrupted command can be repeated, and a removed host can neither read nor change the record.
+- Trigger: `restore --move` of a backup with its recovery key is killed after its write, and repeated. The old machine still runs, as after a theft. The script stalls the repetition's disk to widen the interval between its two writes.
+- Expected: the old host stays out. Got: it goes from `moved` to `ready`, and its change of policy is acknowledged.
+- Cause: `HostRestore` ignores `.host.pem.pending`. `host.pem` is the backup's key, so `prepareListing` makes that key the only host, and `replaceHostKey` then moves a second time. Compare [this fix](bug-restore-relists-removed-host.md).
+
+### `move` lists the key of an abandoned `move`, which every copy of the disk has
+
+- **Script:** `record/move_reuses_abandoned_key.py`
+- Security. recovery.md: `move` lists a new host key; it is the manual's rotation after a theft.
+- Trigger: a `move` is killed before its write, and the node goes on with its old key. The disk is copied. A later `move` rotates the host key.
+- Expected: the copy is locked out. Got: without a recovery key, the copy's `move` succeeds, and a second one evicts the real host.
+- Cause: `HostMove.replaceHostKey` reuses `.host.pem.pending` of any age, even if no record lists it. Nothing deletes or reports that file.
+
+### A shared host's backup omits `recovery-ASN.key`, and says "The backup includes the recovery key"
+
+- **Script:** `record/backup_omits_recovery_key.py`
+- Lost data. recovery.md: the backup holds the recovery key if that is on the machine.
+- Trigger: `recovery-key create --as`, which `backup --as` demands. Both keys are beside `node.toml`. `backup`, `move`, and the loss of the machine.
+- Expected: the backup restores both networks, or warns. Got: it restores only one. The other's only key was on the lost machine, and `restore --move` fails after it has moved the first.
+- Cause: `RecoveryKeyOption.findKey(files, null)` reads only `recovery.key`, and `hasRecoveryKey` is true for a key of any one network. The same message appears for every host that has gained a network by `restore`.
+
+### Two overlapping runs of `recovery-key create` leave no working recovery key
+
+- **Script:** `record/overlapping_recovery_keys.py`
+- Lost data. The recovery key alone restores a network, and a command can be repeated.
+- Trigger: a run stalls for 12 s on its output disk, and the operator repeats it. The node is running.
+- Expected: the file that a run reports works. Got: the repetition exits with 0. The first run then lists its own key, which no disk has, and fails with only "no such file". `status` has no warning, and a later `restore` is refused.
+- Cause: beside a running node the commands take no lock, and share one `PendingFile` path. `rotate credential`, `rotate all` and `standby add` have the same pattern (not run).
+
+### An interrupted `restore --move` cannot be repeated without the recovery key
+
+- **Script:** `record/restore_move_not_repeatable.py`
+- Promise. recovery.md: "If one is interrupted, repeat it".
+- Trigger: the command is killed after its write. The recovery key is off the machine, as the manual demands, and the first run did not need it.
+- Got: the old host is dropped, the new one is `moved`, and each repetition fails with "the log accepts none of the keys at hand". By the code, a plain `move` finishes it.
+- Cause: `HostRestore` ignores `.host.pem.pending`, and `readRecords` tries only `host.pem`.
+
+### A forced recovery that loses a listing leaves a provider unprovable for up to 7 days, and drops the claim for good
+
+- **Script:** `record/forced_recovery_drops_provider.py`
+- Promise. recovery.md: the host "restores that record whole"; log.md's steps end with repeating the listings.
+- Trigger: the log loses a listing and the change that names that ASN as a provider. The running host restores its record before the operator can repeat the listing.
+- Got: after all steps, the provider's hop is `unknown` (was `valid`), and unlisted ASNs are no longer `not_provider`. `status` warns only of the claim. The steps do not mention `policy reset-claim`. A host that starts after the listing (the control) loses nothing.
+- Cause: `EpochPlanner.planEpoch` commits over the shortened directory and suspends the claim. A listing causes no epoch.
+
+### A restore from the recovery key silently ends `open_peerings`
+
+- **Script:** `record/recovery_key_closes_peerings.py`
+- Promise. recovery.md: "other networks notice nothing". Its "stricter of each" contradicts that, and is documented only for a laxer `[budget]`.
+- Trigger: two peers have `open_peerings = true` in `node.toml`. One follows the manual's steps for the recovery key.
+- Got: routes over the peering go from `valid` to `peering_unconfirmed`. Neither `restore` nor `status` warns. By the code, a raised `guess_limit` falls to 32 too.
+- Cause: `RestoreCommand.prepareConfig` writes defaults that the operator never chose, and `tightenLimits` warns only if the file changes.
+
+### `restore` silently discards a backup's later record if the node has started once
+
+- **Script:** `record/restore_ignores_later_record.py`
+- Lost data. Old disks and backups lose no acknowledged change, and the cached record exists for the case that the log loses a change.
+- Trigger: a forced recovery loses a change, and the host its `data/`. The node starts, as under systemd. The operator stops it and runs `restore --replace`.
+- Expected: the change returns, as it does if the node has not started (the control), or a conflict or warning. Got: exit status 0, no warning, and the earlier policy.
+- Cause: `HostRestore.restoreState` skips each network that the cache has, without comparing the records.
+
+### A shared host is unhealthy for good after a network has left it
+
+- **Script:** `record/departed_network_fails_health.py`
+- Promise. A network can leave a host without harm to its others, and `status --wait` is a step of every upgrade.
+- Trigger: `backup --as` and `restore --move` elsewhere. The old host restarts and runs `move`.
+- Got: `/health` returns 503, and `status --wait` of the remaining network exits with 1 and advises taking the other back. No command removes a network from a host.
+- Cause: `access.json` keeps the entry, and each network that is not `ready` is a problem of the host.
+
+### On a full disk, redirected exports write nothing and exit with 0
+
+- **Script:** `record/full_disk_export_succeeds.py`
+- Promise. cli.md: the exit status is 1 after a failure.
+- Trigger: `tokens export`, `policy show`, `policy show-stored` or `status --metrics-credential` with `> FILE` on a full disk.
+- Got: an empty file, no message, exit status 0. A script then reloads its router without tokens, or keeps an empty copy of the policy.
+- Cause: `Main.main` never calls `checkError` on the output.
+
+### A restore on a shared host raises `guess_limit` of all its networks from 0 to 32
+
+- **Script:** `record/shared_restore_loosens_budget.py`
+- Security. A restore keeps the stricter of each budget limit.
+- Trigger: a shared host loses `node.toml`, and is restored with the recovery key of one network. The log is up.
+- Got: the defaults apply to both networks, without a warning. With a key of both networks (the control) the limit stays 0.
+- Cause: `HostRestore.restoreNetworks` skips `tightenLimits` if `isShared`, and `keepLimits` runs only for a network that does not list the host yet.
+
+### `restore --replace` does not replace a damaged `node.toml`, `federation.toml` or `admission.json`
+
+- **Script:** `record/restore_replace_keeps_damaged_files.py`
+- Promise. recovery.md: `--replace` moves an unreadable file aside.
+- Got: exit status 2 for the first two. For `admission.json` it is 0, and the damaged file stays.
+- Cause: these use `writeMissingFile` without `readIntact`.
+
+## The core: histories that held
+
+A recorder, which is not in the repository, ran changes of policies, ASPA records, listings, shapes, claims, sealing and keys, revocations, `standby add` and `remove`, restores, moves and `log replace`, under kills, stops, pauses, partitions and clock steps.
+Routes crossed members, listed non-members and unlisted ASNs. It checked each result against its citations, and after each round all watched routes against an oracle. Removed hosts kept getting requests.
+
+- Three histories had 157 attempted operations, 62 faults, 288,936 results and 62 checkpoints, and no violation by the product. The machine's load was 30 to 130, so latency was not checked.
+- In the first, one rule fired on ASPA answers from before the members' first commitments, which are permitted. The routers now start later.
+- The third ended early: a new host had not written `admission.json` 60 s after a `rotate keys` beside its start. Its log was not kept; that led to `command_blocks_node_start.py`.
+- One run of an earlier recorder, which adds holds, budgets, tokens and the stream, had no violation. Replacing all three replicas at once, with one host that reached only relays, and then restarting everything with empty caches, also held.
+- The new checker has no self-test with planted errors.
+- **Not covered:** all rates, deadlines and limits, traffic privacy, lying relays or members, forced recoveries, upgrades, hosts of several networks, ASPA downloads and expiry, routers, reports, inputs and packaging.
+
+## The core: leads
+
+From the code.
+
+- Routes before the first sync, with a spent budget: routes without tokens should stay `budget_exceeded` also after the prover returns.
+- A running node with a `guess_limit` raised from 0 and no relay should fail every change, also a block or `report-only`, since each write then needs the epoch.
+- A host that restarts with a stricter `[budget]`, and reaches only relays, should answer under the laxer limits of its record.
+- `move`, and `standby remove` of the strictest host, loosen the network's limits without a warning.
+- `move` on a host of several networks deletes the host key that a revoked network's record still lists, so that network needs its recovery key after a readmission.
+- A repeated `recovery-key create` overwrites the pending file of an attempt that may have taken effect.
+- Whether a damaged length in `history.log` hides later blocks from `force-recovery` was not tried.
+
+## The connectors: leads
+
+- Random runs had 120 evidence files for 124 incidents. `EvidenceArchive.trySave` gives up if its example is unlisted for a moment, as when a router announces it again with the tag. The cause was not checked.
+- By reading: that new announcement also gives a `leak_end` without `may_still_leak`, and can drop a kept route for a moment.
+- By reading: a BMP Peer Down during a graceful restart ends an incident and removes covering routes, while the router still uses them.
+- By reading: a static default route reaches the node over neither protocol, so it does not count for the limit.
+- By reading: the watcher's request timeout of 3 s includes 1 s of waiting and the formatting, which a large OpenBGPD filter on a small node may exceed.
+- Not run: the stream protocol, the HTTP batch, the webhook, ASPA over HTTP, GoBGP, and route servers. All but the first and the last were read.
+
+## The connectors: what held
+
+- 25 rounds of random routes, policy changes and ASPA files on BIRD 2, BIRD 3, FRR 8 and FRR 10, with and without a standby, and 8 shorter ones: after kills and pauses of nodes and the log, kills of relays and routers,
+  and session resets, kernel tables, announcements and listed leaks matched an independent model. `audit` failed none of 361 saved results.
+- `verify` read the real text, JSON and MRT output of both BIRDs, both FRRs and OpenBGPD 7.7 without a wrong prefix or path.
+
+## The operator's tools: what held
+
+- `move`, `rotate all`, `recovery-key create`, `standby join` and a plain `restore` on a host of two networks, killed before each of their renames (26 points) and repeated: each repetition succeeded.
+- `log replace`, its undoing, and a replacement at the same address. A `force-recovery` that was killed on two replicas and repeated on one lost nothing, and `audit` passed on all three.
+- On a host of three networks: revoking and readmitting one, `rotate keys --as`, `rotate all --as` and a departure left the others' answers right, and one network's credential could not read another's policy.
+
+## The operator's tools: leads
+
+- A shared host writes no `admission.json` for its further networks. After `rotate keys --as`, only the original file exists, so a readmission has only [replaced keys](bug-readmission-with-replaced-keys.md).
+- Killed commands leave `.NAME*.tmp` files with keys and credentials, which nothing deletes (seen). A killed `recovery-key create` leaves a working key in `.recovery.key.pending`, of which `status` does not warn.
+- If one network of a shared host is in `conflict`, `move` and `recovery-key create` apply to the others and exit with 1, with the new key only in the pending file.
+- `restore --input` of one network on a shared host advises `hopproof move`, which drops the standbys of all the others.
+- `move` on a shared host skips a revoked network and deletes the only host key that its record lists.
+- A backup right after `move` has no usable cached record, since the cache is encrypted for the replaced key.
+- A damaged record length without `log resume`: the damaged disk does not count as lost in `RecoveryRule.decideSafely`.
+- Not run: the loss of unsynced writes (`log export` does not sync its file), the relays' commands, and the upgrade from 0.4.0.
