@@ -131,6 +131,9 @@ final class Consensus implements Transport, AutoCloseable {
             stopped.complete(null);
         } else if (!Objects.equals(report.getTerm().getLeaderEndpoint(), loggedLeader)) {
             loggedLeader = report.getTerm().getLeaderEndpoint();
+            if (loggedLeader != null) {
+                thread.resetElectionTimeout();
+            }
             LOGGER.info(
                     "term {}: the leader is {}",
                     report.getTerm().getTerm(),

@@ -2,18 +2,21 @@ package org.hopproof.log.replica;
 
 import io.microraft.RaftConfig;
 import io.microraft.executor.RaftNodeExecutor;
+import io.microraft.impl.task.LeaderElectionTimeoutTask;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.time.ZoneOffset;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.hopproof.net.Clock;
 import org.hopproof.net.rpc.RpcException;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The one thread that runs a replica's Raft node, with its timers and its clock.
@@ -26,6 +29,7 @@ final class RaftThread implements RaftNodeExecutor, AutoCloseable {
     private static final long HEARTBEAT_PERIOD_MILLIS = 250;
     private static final long HEARTBEAT_TIMEOUT_MILLIS = 1500;
     private static final long ELECTION_TIMEOUT_MILLIS = 750;
+    private static final int MAX_ELECTION_TIMEOUT_FACTOR = 4;
     private static final int MAX_UNCOMMITTED_ENTRY_COUNT = 256;
     private static final int ENTRIES_PER_MESSAGE = 128;
     private static final long STALL_TIMEOUT_MILLIS = 2000;
@@ -37,6 +41,10 @@ final class RaftThread implements RaftNodeExecutor, AutoCloseable {
     private final Consumer<Throwable> failureHandler;
     private volatile long taskStartNanos;
     private volatile boolean isRunningTask;
+
+    // These two are confined to this thread.
+    private int electionTimeoutFactor;
+    private @Nullable Future<?> electionTimeout;
 
     RaftThread(Consumer<Throwable> failureHandler) {
         this.failureHandler = failureHandler;
@@ -79,15 +87,40 @@ final class RaftThread implements RaftNodeExecutor, AutoCloseable {
         execute(task);
     }
 
-    /** Adds up to half of the delay at random, so that replicas do not start elections together. */
     @Override
     public void schedule(Runnable task, long delay, TimeUnit unit) {
-        double nanos = (double) unit.toNanos(delay)
-                / TIME_SCALE
-                * ThreadLocalRandom.current().nextDouble(1, 1.5);
-        if (!executor.isShutdown()) {
-            executor.schedule(() -> runTask(task), (long) nanos, TimeUnit.NANOSECONDS);
+        if (executor.isShutdown()) {
+            return;
         }
+        if (task instanceof LeaderElectionTimeoutTask) {
+            scheduleElectionTimeout(task, unit.toNanos(delay));
+        } else {
+            scheduleTask(task, unit.toNanos(delay));
+        }
+    }
+
+    /**
+     * A vote takes a round trip and a sync, so the timeout grows with each election that has not ended. MicroRaft would
+     * let the timeout of an earlier election end a later one.
+     */
+    private void scheduleElectionTimeout(Runnable task, long scaledNanos) {
+        if (electionTimeout != null) {
+            electionTimeout.cancel(false);
+        }
+        electionTimeoutFactor = Math.min(MAX_ELECTION_TIMEOUT_FACTOR, electionTimeoutFactor + 1);
+        electionTimeout = scheduleTask(task, scaledNanos * electionTimeoutFactor);
+    }
+
+    /** Call it on this thread when a leader is known. */
+    void resetElectionTimeout() {
+        electionTimeoutFactor = 0;
+    }
+
+    /** Adds up to half of the delay at random, so that replicas do not start elections together. */
+    private Future<?> scheduleTask(Runnable task, long scaledNanos) {
+        double nanos =
+                (double) scaledNanos / TIME_SCALE * ThreadLocalRandom.current().nextDouble(1, 1.5);
+        return executor.schedule(() -> runTask(task), (long) nanos, TimeUnit.NANOSECONDS);
     }
 
     /** Returns whether the current task has run for so long that the other replicas count this one as down. */

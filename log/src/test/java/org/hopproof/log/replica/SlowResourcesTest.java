@@ -42,7 +42,8 @@ class SlowResourcesTest {
     /** A full entry takes 7 s, which is over the heartbeat timeout of {@link #SLOW_CLOCK}. */
     private static final long LINK_BYTES_PER_SECOND = 150_000;
 
-    private static final long SLOW_SYNC_NANOS = TimeUnit.MILLISECONDS.toNanos(700);
+    /** Over the first election timeout. */
+    private static final long SLOW_SYNC_NANOS = TimeUnit.MILLISECONDS.toNanos(1300);
 
     /** Makes the heartbeat timeout 4.5 s, so that a loaded machine causes no election. */
     private static final Clock SLOW_CLOCK = new Clock() {
@@ -62,6 +63,7 @@ class SlowResourcesTest {
         BACKLOG,
         SNAPSHOT_BACKLOG,
         SLOW_LEADER_DISK,
+        SLOW_ELECTION,
         KILL_DURING_SNAPSHOT,
         KILL_ALL_DURING_SNAPSHOT
     }
@@ -77,6 +79,7 @@ class SlowResourcesTest {
     @CsvSource({
         "3, BURST BACKLOG KILL_ALL_DURING_SNAPSHOT",
         "3, SNAPSHOT_BACKLOG SLOW_LEADER_DISK",
+        "3, SLOW_ELECTION",
         "5, BACKLOG SLOW_LEADER_DISK",
         "5, SNAPSHOT_BACKLOG KILL_DURING_SNAPSHOT"
     })
@@ -149,6 +152,7 @@ class SlowResourcesTest {
                 case BACKLOG -> returnWithBacklog(false);
                 case SNAPSHOT_BACKLOG -> returnWithBacklog(true);
                 case SLOW_LEADER_DISK -> slowLeaderDisk();
+                case SLOW_ELECTION -> electWithSlowDisks();
                 case KILL_DURING_SNAPSHOT -> killDuringSnapshot(1 + random.nextInt(all.length));
                 case KILL_ALL_DURING_SNAPSHOT -> killDuringSnapshot(all.length);
             }
@@ -234,6 +238,14 @@ class SlowResourcesTest {
         waitForCommits("the leader has changed", 5);
 
         assertThat(group.getReplica(slow).getStatus().detail()).contains(RaftFile.FILE_NAME);
+    }
+
+    private void electWithSlowDisks() throws IOException {
+        int failed = group.waitForLeader(all);
+        IntStream.of(all).forEach(slowDisks::add);
+        group.stop(failed);
+        waitForCommits("the leader has failed", 3);
+        group.start(failed);
     }
 
     /** Replicas lose power while their next snapshot is not yet written, long after its index. */
