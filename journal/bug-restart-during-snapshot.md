@@ -13,4 +13,6 @@ An idle replica also replaces the file as soon as its snapshot is written. A stu
 **Cost.** A replica that stops during a snapshot replays up to twice as much, as it would have had to before. Halving the interval would keep the old
 figure, and double the snapshots. MicroRaft's limit of pending entries rose from 256 to 8,448; `GroupCommitter` keeps at most 4 pending.
 
+A follower that 0.5.0 had left exiting in this way started with the fixed build, on the same files, and followed.
+
 **Test.** `LongLogRestartTest`, and `KILL_ALL_DURING_SNAPSHOT` in `SlowResourcesTest`. All failed before the fix.

@@ -13,8 +13,16 @@ set-up no verdict was stale, none of 443 changes failed, and the oldest sync was
 | MicroRaft's leadership transfer | It needs a message that 0.5.0 cannot decode, and gives up if the last entry is not committed within 1.5 s |
 | Handing over when reads fail | Slow links and overload fail reads too, and the leadership would circle among equal replicas |
 | Syncing on another thread | MicroRaft counts an entry as durable when `flush` returns |
+| A follower that waits 10 s for the leader's index too | With three slow disks it delayed the move to the leader: the oldest sync was 55 s old, against 33 and 38 s |
 | The sync time in the status | Members read it, and its changes would date private writes |
 
 **Cost.** A handover stops the log as a crash of the leader does, for about 2 s.
+
+**Still open:** slow disks at all three replicas, under the same load. One run each.
+
+| Each sync | 0.5.0 | Now |
+|---|---|---|
+| 0.7 s | 23 of 77 verdicts stale; 196 of 376 changes failed | None stale; none failed; the oldest sync was 22 s old |
+| 1.2 s | 58 of 78 stale; all changes failed | 5 of 79 stale; 48 of 399 failed. Two syncs in a row exceed the heartbeat timeout |
 
 **Test.** `SLOW_LEADER_DISK` and `readAtALeaderWithoutSuccessorOutlastsASlowSync` in `SlowResourcesTest`, and `LeaderHandoverTest`.

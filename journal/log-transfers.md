@@ -22,7 +22,24 @@ see [the backlog](bug-backlog-livelock.md) and [slow links](bug-slow-links-lose-
 - A fetch of up to 5 MiB had 30 s, so below 170 KB/s it never ended. The timeout now applies to the source's disk.
 - A lagging follower no longer compares its chain head, which read up to 1 MiB from each voter every 2 s.
 
-**Tests.** `SlowResourcesTest` was written first, and each of its faults except a minority's kill failed on the old transport. `TransferControlTest` has the rules above.
+**Tests.** `SlowResourcesTest` was written first, and each of its faults except `KILL_DURING_SNAPSHOT` has failed without the fixes. `TransferControlTest` has the rules above.
+
+## Cost
+
+`hopproof bench log-load --networks 20000 --rate 2000 --duration 8`, three runs each, alternately, at a load average of 45 to 85 on 32 cores. The noise
+exceeds any difference, and the offered rate is below the limit. The highest rate, and 5,000 changes a second at 100,000 hosts, need a quiet machine.
+
+| | 0.5.0 | Now |
+|---|---|---|
+| Commits a second | 1,956; 1,995; 1,990 | 1,993; 1,996; 1,991 |
+| Their median, ms | 35; 14; 19 | 18; 16; 25 |
+| Their 99th percentile, ms | 717; 27; 105 | 64; 50; 405 |
+| Register writes a second | 1,993; 1,988; 1,994 | 1,995; 1,996; 1,992 |
+| Their median, ms | 20; 21; 25 | 18; 21; 182 |
+| Their 99th percentile, ms | 66; 170; 115 | 305; 72; 555 |
+| Creating all registers, s | 7.8; 1.7; 3.2 | 2.8; 2.9; 3.9 |
+
+A follower receives at most 4 MiB, or one entry, in a round trip.
 
 ## Upgrade from 0.5.0
 
