@@ -7,7 +7,7 @@ connections of 300 KB/s: the term rose by 24 to 27 in 120 s, and 70 to 649 netwo
 large message filled the window. A commit also timed out after 10 s although its entry stayed in the log, so its client sent it again.
 
 **Fix.** [Transfers have their own connection](log-transfers.md), and a commit waits as long as its leader leads. In the same set-up the term stayed the
-same, and all 6,000 networks were ready after 82 s; their 19 MB need 63 s. One run.
+same, and all 6,000 networks were ready after 82 and 74 s in two runs; their 19 MB need 63 s.
 
 **Not done.** It has not run on real links with packet loss, so the manual still advises one region.
 
