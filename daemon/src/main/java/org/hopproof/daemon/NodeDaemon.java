@@ -108,8 +108,14 @@ public final class NodeDaemon implements Closeable {
         resources.push(leaks);
         filters = new FilterPublisher(host, leaks, enforcement, routerServer::listFilteringRouters);
         resources.push(filters);
-        NodeServices services =
-                new NodeServices(leaks, startAspaSource(config), routerServer::getStatuses, enforcement, filters);
+        filters.restoreWatchers(settings.files().dataDirectory());
+        NodeServices services = new NodeServices(
+                leaks,
+                startAspaSource(config),
+                routerServer::getStatuses,
+                enforcement,
+                filters,
+                routerServer.getCounters());
         // A small host saves two thread hand-offs for each update by reading the streams on its verifiers' loops.
         Transport streamTransport = host.getTransport();
         if (threadCount >= MIN_THREAD_COUNT_FOR_STREAM_LOOPS) {

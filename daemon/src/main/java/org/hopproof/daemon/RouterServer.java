@@ -32,8 +32,10 @@ import org.hopproof.router.rtr.RtrSettings;
 import org.hopproof.router.session.ListenerSettings;
 import org.hopproof.router.session.ReloadableListener;
 import org.hopproof.router.session.RouterContext;
+import org.hopproof.router.session.RouterCounters;
 import org.hopproof.router.session.RouterListener;
 import org.hopproof.router.session.RouterMemory;
+import org.hopproof.router.session.RouterSockets;
 import org.hopproof.router.session.RouterStatus;
 import org.slf4j.Logger;
 
@@ -44,6 +46,7 @@ public final class RouterServer implements AutoCloseable {
 
     private final Transport transport = new Transport("router", THREAD_COUNT, Transport.Interceptor.NONE);
     private final RouterMemory memory;
+    private final RouterCounters counters = new RouterCounters();
     private final List<ReloadableListener> listeners = new CopyOnWriteArrayList<>();
     private final Map<Long, BgpSpeaker> speakersByAsn = new ConcurrentHashMap<>();
     private final Host host;
@@ -72,7 +75,7 @@ public final class RouterServer implements AutoCloseable {
     }
 
     /**
-     * Makes the listeners those of {@code config}, and ends only the sessions whose settings change. An unknown network, or a
+     * Makes the listeners those of {@code config}, and ends only the sessions whose settings change. An unknown network, too many passwords, or a
      * new address that cannot be bound, changes nothing. After any other failure a further call completes the change.
      */
     public synchronized void applyConfig(NodeConfig config, Enforcement enforcement, IntFunction<FilterSource> filters)
@@ -84,6 +87,9 @@ public final class RouterServer implements AutoCloseable {
         addedTables.addAll(config.bmp);
         addedTables.addAll(config.rtr);
         checkAddresses(addedTables);
+        for (ListenerSettings table : addedTables) {
+            RouterSockets.checkPasswordSupport(table.createAccess());
+        }
         for (ReloadableListener listener : List.copyOf(listeners)) {
             Optional<ListenerSettings> table =
                     addedTables.stream().filter(listener::canApply).findFirst();
@@ -167,7 +173,12 @@ public final class RouterServer implements AutoCloseable {
     }
 
     private RouterContext createContext(Node node) {
-        return RouterContext.create(node.getVerifier(), transport, memory, log);
+        return RouterContext.create(node.getVerifier(), transport, memory, log)
+                .withHost(counters, node.getProver()::mayAcceptLinkToken);
+    }
+
+    public RouterCounters getCounters() {
+        return counters;
     }
 
     public Transport getTransport() {

@@ -135,6 +135,11 @@ public final class Prover {
         return origin.listWarnings();
     }
 
+    /** As {@link Budget#isValidLinkToken}, but true while the host has no record. */
+    public boolean mayAcceptLinkToken(int neighbor, long token) {
+        return !budget.hasRecord() || budget.isValidLinkToken(neighbor, token);
+    }
+
     /** Raises {@link ProverUnavailableException} while the host has no record. */
     public Budget getBudget() {
         if (!budget.hasRecord()) {

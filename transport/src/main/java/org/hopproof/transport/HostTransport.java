@@ -2,6 +2,7 @@ package org.hopproof.transport;
 
 import static org.hopproof.transport.HealthMonitor.streamServingHosts;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -15,12 +16,14 @@ import org.hopproof.log.client.LogMirror;
 import org.hopproof.log.client.LogView;
 import org.hopproof.log.directory.Directory;
 import org.hopproof.log.directory.NetworkKeys;
+import org.hopproof.net.Address;
 import org.hopproof.net.Identity;
 import org.hopproof.net.TaskGuard;
 import org.hopproof.net.Transport;
 import org.hopproof.relay.link.Frames;
 import org.hopproof.relay.link.QueueBudget;
 import org.hopproof.relay.link.Timing;
+import org.hopproof.transport.TransportStatus.RelayStatus;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -32,6 +35,7 @@ public final class HostTransport implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(HostTransport.class);
 
     private final LogMirror mirror;
+    private final List<Address> configuredRelays;
     private final Endpoint endpoint;
     private final RoutePublisher publisher;
     private final Semaphore wakeups = new Semaphore(0);
@@ -53,6 +57,7 @@ public final class HostTransport implements AutoCloseable {
             RelaySettings settings,
             Function<Directory, Optional<Signer>> signerSource) {
         this.mirror = mirror;
+        configuredRelays = settings.addresses();
         QueueBudget budget = QueueBudget.createDefault();
         endpoint = new Endpoint(
                 transport,
@@ -118,13 +123,25 @@ public final class HostTransport implements AutoCloseable {
                                 .noneMatch(hostIndex -> hostIndex >= 0 && isReachable[hostIndex]))
                 .count();
         return new TransportStatus(
-                endpoint.getRelayStatuses(),
+                listRelayStatuses(),
                 (int) IntStream.range(0, isReachable.length)
                         .filter(index -> isReachable[index])
                         .count(),
                 (int) streamServingHosts(directory).count(),
                 (int) unreachableCount,
                 endpoint.getRejectedMessageCount());
+    }
+
+    /** The route omits a configured relay that the directory does not list, which the host has lost all the same. */
+    private List<RelayStatus> listRelayStatuses() {
+        List<RelayStatus> statuses = new ArrayList<>(endpoint.getRelayStatuses());
+        for (Address address : configuredRelays) {
+            if (!statuses.isEmpty()
+                    && statuses.stream().noneMatch(status -> status.address().equals(address))) {
+                statuses.add(new RelayStatus(address, false, 0, false));
+            }
+        }
+        return statuses;
     }
 
     private void handleSync(LogView unused) {

@@ -148,6 +148,23 @@ class HostTransportTest {
     }
 
     @Test
+    void hostReportsAConfiguredRelayThatTheDirectoryHasRemoved() throws Exception {
+        List<Address> shared = List.of(addRelay(), addRelay(), addRelay());
+        HostTransport host = startHost(admitMember(1), shared.get(0), shared.get(1));
+        Polling.waitUntil(() -> listConnectedRelays(host).size() == 2);
+        Directory directory = network.log.getDirectory();
+        var removed = directory
+                .findRelay(directory.findHostRoute(0).relayIndexes()[0])
+                .fingerprint();
+        network.log
+                .appendAll(List.of(Commands.removeRelay(directory, network.log.getFederationKey(), removed)))
+                .join();
+
+        Polling.waitUntil(() -> host.getEndpoint().getRelayStatuses().size() == 1);
+        assertThat(host.getStatus().relays()).hasSize(2).contains(new RelayStatus(shared.get(0), false, 0, false));
+    }
+
+    @Test
     void stoppedHostIsReportedWithoutAnyTraffic() throws Exception {
         addRelay();
         HostTransport first = startHost(admitMember(1));

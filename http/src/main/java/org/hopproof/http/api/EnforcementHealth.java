@@ -37,8 +37,8 @@ record EnforcementHealth(List<RouterEnforcement> routers) {
                         + " run 'hopproof enforcement routes'");
             }
             if (router.missingTokenCount() > 0) {
-                warnings.add(router.missingTokenCount() + " routes of " + name + " lack this network's link token;"
-                        + " load 'hopproof tokens export', and put the hopproof steps of the import policy after any"
+                warnings.add(router.missingTokenCount() + " routes of " + name + " lack this network's link token,"
+                        + " or have an expired one; load 'hopproof tokens export', and put the hopproof steps of the import policy after any"
                         + " step that deletes communities");
             }
             if (router.clusterId() != null) {

@@ -75,6 +75,9 @@ public record FilterEndpoint(NodeServices services) {
                 .map(Instant::toString)
                 .orElse(null);
         NetworkFilter filter = services.filters().openFilter(request.getNode().getAsn());
+        if (knownVersion != null) {
+            services.filters().recordWatcher(request.getNode().getAsn());
+        }
         return filter.whenReady()
                 .thenComposeAsync(unused -> readChange(filter, format, router, knownVersion, connectedSince));
     }

@@ -99,7 +99,7 @@ public record HostStatus(
                 transport,
                 cacheFailure.isPresent(),
                 services.leaks().getReports().getReportCount(),
-                RouterSummary.read(host, services.routers().get()),
+                RouterSummary.read(host, services.routers().get(), services.routerCounters()),
                 aspa,
                 leaks,
                 statistics);

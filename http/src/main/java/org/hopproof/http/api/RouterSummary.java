@@ -12,13 +12,14 @@ import org.hopproof.core.policy.Relation;
 import org.hopproof.node.Host;
 import org.hopproof.prover.Prover;
 import org.hopproof.prover.ProverStatus;
+import org.hopproof.router.session.RouterCounters;
 import org.hopproof.router.session.RouterStatus;
 
 /**
  * The totals of a host's configured BGP and BMP routers.
  *
  * @param unverifiedCount the established BMP routers that have sent no route that can be verified
- * @param lostSessionCount the established sessions that have ended since the host started
+ * @param lostSessionCount the established sessions that have ended since the host started, except by a reload
  * @param firstAsMismatchCount the BMP updates since then whose first AS is not their peer
  * @param memoryResetCount the sessions since then that were closed at the memory limit of the routers' tables
  * @param unlistedNeighborCount the neighbors that these routers have and their network's policy lacks
@@ -31,7 +32,7 @@ public record RouterSummary(
         long firstAsMismatchCount,
         long memoryResetCount,
         int unlistedNeighborCount) {
-    static RouterSummary read(Host host, List<RouterStatus> routers) {
+    static RouterSummary read(Host host, List<RouterStatus> routers, RouterCounters counters) {
         int establishedCount =
                 (int) routers.stream().filter(RouterStatus::isEstablished).count();
         Map<Long, List<RouterStatus>> routersByAsn = routers.stream().collect(Collectors.groupingBy(RouterStatus::asn));
@@ -47,9 +48,9 @@ public record RouterSummary(
                 (int) routers.stream()
                         .filter(router -> router.warning() != null)
                         .count(),
-                routers.stream().mapToLong(RouterStatus::lostSessionCount).sum(),
-                routers.stream().mapToLong(RouterStatus::firstAsMismatchCount).sum(),
-                routers.stream().mapToLong(RouterStatus::memoryResetCount).sum(),
+                counters.lostSessions().get(),
+                counters.firstAsMismatches().get(),
+                counters.memoryResets().get(),
                 unlistedCount);
     }
 

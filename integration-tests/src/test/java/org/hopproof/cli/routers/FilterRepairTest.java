@@ -189,4 +189,23 @@ class FilterRepairTest {
         RouterLab.runCommand(lab.namespace, readUnitCommand("ExecStopPost", options));
         waitForPrefixes(LEAKED_PREFIX, VALID_PREFIX);
     }
+
+    @Test
+    void aRestartedNodeReportsAMissingWatcherAndExpiredTokens() throws Exception {
+        // An RTR listener would follow the filter too.
+        lab = new RouterLab(directory, "--hosts 1");
+        resources.push(lab);
+        startBird(RouterKind.BIRD, "127.0.0.1", FilterFormat.BIRD.formatFilter(RouteFilter.EMPTY));
+        String watcherPid =
+                lab.startFilterWatcher(lab.namespace, "127.0.0.1", "bird", "cat >bird-rtr.conf; " + RELOAD_BIRD);
+        lab.waitForActions(Map.of("rejected", 1L));
+        lab.namespace.waitForOutput("find lab -name 'filter-watcher-*'", "64510");
+        lab.namespace.stopProgram(watcherPid, "TERM");
+        lab.runHopproof("lab restart " + lab.findHostNames(64510).get(0));
+        waitForWarning("still accepts 1 leaks");
+
+        assertThat(lab.runHopproof("status --as 64510")).doesNotContain("link token");
+        lab.runHopproof("tokens rotate --overlap 1s --as 64510");
+        waitForWarning("2 routes of the router at 127.0.0.1 lack this network's link token");
+    }
 }

@@ -1,6 +1,7 @@
 package org.hopproof.leaks.filter;
 
 import io.netty.util.concurrent.DefaultThreadFactory;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -11,8 +12,10 @@ import java.util.function.IntFunction;
 import org.hopproof.leaks.LeakTracker;
 import org.hopproof.net.TaskGuard;
 import org.hopproof.node.Host;
+import org.hopproof.node.Node;
 import org.hopproof.router.enforcement.Enforcement;
 import org.hopproof.router.facts.FilteringRouter;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps the import filters of a host's networks current, on one thread. A network costs nothing until its filter is first
@@ -28,6 +31,7 @@ public final class FilterPublisher implements AutoCloseable {
     private final LeakTracker leaks;
     private final Enforcement enforcement;
     private final IntFunction<List<FilteringRouter>> routers;
+    private volatile @Nullable WatcherMarkers markers;
 
     /** @param routers returns the connected ones of a network */
     public FilterPublisher(
@@ -49,8 +53,32 @@ public final class FilterPublisher implements AutoCloseable {
         });
     }
 
+    /** Inspects the routers of each network that has had a watcher, and from now on records those in {@code dataDirectory}. */
+    public void restoreWatchers(Path dataDirectory) {
+        WatcherMarkers saved = new WatcherMarkers(dataDirectory);
+        markers = saved;
+        for (Node node : host.getNodes()) {
+            if (saved.hasMarker(node.getAsn())) {
+                openFilter(node.getAsn()).markFollowed();
+            }
+        }
+    }
+
+    /** Follows a request that only a watcher sends. */
+    public void recordWatcher(int asn) {
+        openFilter(asn).markFollowed();
+        WatcherMarkers saved = markers;
+        if (saved != null) {
+            saved.addMarker(asn);
+        }
+    }
+
     @Override
     public void close() {
+        WatcherMarkers saved = markers;
+        if (saved != null) {
+            saved.close();
+        }
         executor.shutdownNow();
     }
 }

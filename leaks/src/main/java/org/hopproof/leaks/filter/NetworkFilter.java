@@ -55,7 +55,7 @@ public final class NetworkFilter implements FilterSource {
             new Published(new Denials(RouteFilter.EMPTY, List.of()), EnforcementRules.DEFAULT);
     private volatile List<RouterInspection> inspections = List.of();
 
-    /** Whether an RTR listener or a watcher has followed the filter. Until then, a router may only be monitored. */
+    /** Whether an RTR listener or a watcher has followed the filter, also before a restart. Until then, a router may only be monitored. */
     private volatile boolean isFollowed;
 
     private List<LeakGroup> groups = List.of();
@@ -215,9 +215,13 @@ public final class NetworkFilter implements FilterSource {
                 : new Denials(current.denials.filter.withoutPatterns(), List.of());
     }
 
+    void markFollowed() {
+        isFollowed = true;
+    }
+
     @Override
     public void addListener(Runnable listener) {
-        isFollowed = true;
+        markFollowed();
         listeners.add(listener);
     }
 

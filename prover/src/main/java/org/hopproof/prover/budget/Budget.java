@@ -199,6 +199,14 @@ public final class Budget {
                 : state.createLinkTokens(asn, new int[] {neighbor})[0];
     }
 
+    /** Returns whether {@code token} is the link token for {@code neighbor} under the current key, or in an overlap the previous one. */
+    public boolean isValidLinkToken(int neighbor, long token) {
+        BudgetState state = this.state;
+        Tokens tokens = new Tokens();
+        return token == tokens.createLinkToken(state.tokenKey, asn, neighbor)
+                || (isInOverlap(state) && token == tokens.createLinkToken(state.previousTokenKey, asn, neighbor));
+    }
+
     /** Returns the second half of the token of {@link #findLinkToken}, or 0 if the policy does not list {@code neighbor}. */
     public long findSecondHalf(int neighbor) {
         return findLinkToken(neighbor) == 0 ? 0 : state.createSecondHalves(asn, new int[] {neighbor})[0];

@@ -45,6 +45,7 @@ final class CandidateRoutes implements RouteStore.Owner {
     final ReturnedRoutes returnedRoutes;
     final AttributeTable attributeTable;
     final InheritingAggregates inheritingAggregates;
+    final ImportTokens importTokens;
     private final int routerId;
     private final Update cover = new Update();
     private final Update changedPrefix = new Update();
@@ -93,6 +94,7 @@ final class CandidateRoutes implements RouteStore.Owner {
                 connection.getChannel().alloc(), connection::addAttributeUsage, connection::addMemoryUsage);
         this.connection = connection;
         encoder = new AttributeEncoder(asn, routerId);
+        importTokens = new ImportTokens(connection.getContext().tokens(), connection::addMemoryUsage);
         store = new RouteStore(connection, this);
         sets = store.getSets();
         clusterIds = new PagedIntArray(connection::addMemoryUsage);
@@ -233,6 +235,7 @@ final class CandidateRoutes implements RouteStore.Owner {
             return;
         }
         missingTokenCount += (kind & SetKind.LACKS_IMPORT_TOKEN) != 0 ? 1 : 0;
+        importTokens.countRoute(setId, 1);
         setRoute(index, setId, (kind & SetKind.EXTERNAL) != 0);
         if ((kind & SetKind.INHERITING_AGGREGATE) != 0) {
             inheritingAggregates.addRoute(index, (kind & SetKind.EXTERNAL) == 0);
@@ -338,12 +341,14 @@ final class CandidateRoutes implements RouteStore.Owner {
     private void forgetAttributes(int index) {
         if (hasAttributes(index)) {
             missingTokenCount -= (sets.getKind(store.getSetId(index)) & SetKind.LACKS_IMPORT_TOKEN) != 0 ? 1 : 0;
+            importTokens.countRoute(store.getSetId(index), -1);
             inheritingAggregates.removeRoute(index);
         }
     }
 
     @Override
     public void onSetRemoval(int setId) {
+        importTokens.removeSet(setId);
         if ((sets.getKind(setId) & SetKind.RELAYED_REJECTION) == 0) {
             attributeTable.removeEntry(sets.getDetail(setId));
         }

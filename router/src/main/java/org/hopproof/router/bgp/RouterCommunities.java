@@ -118,6 +118,20 @@ public final class RouterCommunities {
         }
     }
 
+    /** Returns the first half of the import token of {@code asn}, or 0 unless the route has exactly one. */
+    static long findImportToken(Update route, int asn) {
+        long token = 0;
+        int matchCount = 0;
+        for (int offset = 0; offset < 3 * route.communityCount; offset += 3) {
+            int function = route.communities[offset + 1];
+            if (route.communities[offset] == asn && LinkTokens.getMarker(function) == LinkTokens.IMPORT_MARKER) {
+                token = LinkTokens.getToken(function, route.communities[offset + 2]);
+                matchCount++;
+            }
+        }
+        return matchCount == 1 ? token : 0;
+    }
+
     /** Returns the unsigned last field of the community {@code asn:function:*}, or {@link #NO_VALUE}. */
     static long findValue(Update route, int asn, int function) {
         long value = NO_VALUE;

@@ -30,6 +30,7 @@ final class RouterState implements EnforcedRouter {
     private EnforcementRules rules;
     private Mode mode;
     private volatile RouterEnforcement status;
+    private volatile @Nullable ImportTokens importTokens;
 
     /** Whether the router only sends routes. The report of the import filter then stands for it. */
     private volatile boolean isFiltering;
@@ -69,11 +70,12 @@ final class RouterState implements EnforcedRouter {
 
     @Override
     public List<RouterEnforcement> listStatuses() {
-        return isFiltering ? List.of() : List.of(status);
+        return isFiltering ? List.of() : List.of(getStatus());
     }
 
     RouterEnforcement getStatus() {
-        return status;
+        ImportTokens tokens = importTokens;
+        return tokens == null ? status : status.withInvalidTokens(tokens.countInvalidRoutes());
     }
 
     @Override
@@ -166,6 +168,7 @@ final class RouterState implements EnforcedRouter {
     }
 
     private void publishStatus() {
+        importTokens = routes == null ? null : routes.importTokens;
         isFiltering = routes != null && sender == null;
         status = routes == null ? RouterEnforcement.createEmpty(address, mode) : routes.createStatus(address, mode);
     }

@@ -137,8 +137,7 @@ final class UpdateHandler {
         boolean isAggregate = encoder.isOwnAggregate(attributes, route);
         boolean isExternal = !isAggregate && (route.pathLength > 0 || isFromNeighbor(route, hasImportToken));
         boolean mayBeAggregate = isAggregate || (isExternal && encoder.mayBeOwnAggregate(attributes, route));
-        boolean lacksImportToken = !hasImportToken
-                && isExternal
+        boolean needsImportToken = isExternal
                 && route.role != Role.ROUTE_SERVER
                 && route.role != Role.ROUTE_SERVER_CLIENT
                 && !parser.hasConfederationSegment()
@@ -146,11 +145,15 @@ final class UpdateHandler {
         int kind = (isExternal ? SetKind.EXTERNAL : 0)
                 | (mayBeAggregate && inheritsRejections(route) ? SetKind.INHERITING_AGGREGATE : 0)
                 | (RouterCommunities.isDenied(route, asn) ? SetKind.TAGGED : 0)
-                | (lacksImportToken ? SetKind.LACKS_IMPORT_TOKEN : 0);
+                | ((needsImportToken && !hasImportToken) ? SetKind.LACKS_IMPORT_TOKEN : 0);
         encoder.writeStoredForm(attributes, route, entry.clear());
         ReceivedAttributes.finishEntry(entry, parser.getNextHop(nextHop));
         long handle = candidates.attributeTable.addEntry(entry.getArray(), entry.getLength());
         int setId = sets.addSet(scanner, context, isExternal ? route : null, kind, handle);
+        long token = needsImportToken ? RouterCommunities.findImportToken(route, asn) : 0;
+        if (token != 0) {
+            candidates.importTokens.addSet(setId, sets.getNeighborAsn(setId), token);
+        }
         candidates.setClusterId(setId, encoder.readRouterClusterId(attributes));
         return setId;
     }

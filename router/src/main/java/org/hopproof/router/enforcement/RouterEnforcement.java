@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  * @param exemptCount the routes of either kind with an exemption
  * @param unroutedPrefixCount the prefixes that have only rejected routes, and no covering one
  * @param isOverLimit whether one neighbor has so many of those that an incident keeps its routes
- * @param missingTokenCount the routes from the router's own neighbors that lack this network's import token
+ * @param missingTokenCount the routes from the router's own neighbors that lack a valid import token of this network
  * @param clusterId the router's cluster id if it is not its router id, once it has reflected an iBGP route to the node
  * @param inheritingAggregate an "as-set" aggregate that a rejection inside it would withdraw, so that it gets none
  * @param suppressesFibPending whether the router withholds the updates of a prefix that is not installed, so that
@@ -84,6 +84,24 @@ public record RouterEnforcement(
                 null,
                 null,
                 false,
+                unfilteredCount,
+                wronglyDeniedCount);
+    }
+
+    /** Adds the {@code routeCount} routes whose token is expired or wrong to those without one. */
+    public RouterEnforcement withInvalidTokens(int routeCount) {
+        return new RouterEnforcement(
+                address,
+                mode,
+                leakCount,
+                malformedCount,
+                exemptCount,
+                unroutedPrefixCount,
+                isOverLimit,
+                missingTokenCount + routeCount,
+                clusterId,
+                inheritingAggregate,
+                suppressesFibPending,
                 unfilteredCount,
                 wronglyDeniedCount);
     }

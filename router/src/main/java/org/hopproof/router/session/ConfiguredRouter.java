@@ -49,6 +49,7 @@ public final class ConfiguredRouter {
 
     synchronized void recordMemoryLimit() {
         memoryResetCount++;
+        context.counters().memoryResets().incrementAndGet();
     }
 
     String describeSession() {
@@ -75,7 +76,10 @@ public final class ConfiguredRouter {
     synchronized void removeConnection(RouterConnection connection, boolean wasEstablished) {
         connections.remove(connection);
         if (wasEstablished) {
-            lostSessionCount++;
+            if (!RouterSockets.isClosedByListener(connection.getChannel())) {
+                lostSessionCount++;
+                context.counters().lostSessions().incrementAndGet();
+            }
             if (--establishedCount == 0) {
                 since = Instant.now();
             }
@@ -84,6 +88,7 @@ public final class ConfiguredRouter {
 
     synchronized void countFirstAsMismatch() {
         firstAsMismatchCount++;
+        context.counters().firstAsMismatches().incrementAndGet();
     }
 
     synchronized boolean takesRejections() {

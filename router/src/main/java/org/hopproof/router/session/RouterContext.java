@@ -13,8 +13,19 @@ import org.slf4j.Logger;
  * @param loop runs the sessions; it should not be one of the verifier's
  * @param memory shared by all listeners of the host
  * @param log receives the sessions' events and warnings
+ * @param counters shared by all listeners of the host
  */
-public record RouterContext(Verifier verifier, RouterLoop loop, RouterMemory memory, Logger log) {
+public record RouterContext(
+        Verifier verifier,
+        RouterLoop loop,
+        RouterMemory memory,
+        Logger log,
+        RouterCounters counters,
+        TokenValidator tokens) {
+    private RouterContext(Verifier verifier, RouterLoop loop, RouterMemory memory, Logger log) {
+        this(verifier, loop, memory, log, new RouterCounters(), (neighborAsn, token) -> true);
+    }
+
     /** Takes the next two event loops of {@code transport}. */
     public static RouterContext create(Verifier verifier, Transport transport, RouterMemory memory, Logger log) {
         RouterLoop loop = new RouterLoop(
@@ -30,6 +41,10 @@ public record RouterContext(Verifier verifier, RouterLoop loop, RouterMemory mem
                 new RouterLoop(eventLoop, eventLoop, verifier.getEventLoops().size()),
                 memory,
                 log);
+    }
+
+    public RouterContext withHost(RouterCounters hostCounters, TokenValidator networkTokens) {
+        return new RouterContext(verifier, loop, memory, log, hostCounters, networkTokens);
     }
 
     public EventLoop getEventLoop() {

@@ -1,12 +1,17 @@
 package org.hopproof.router.session;
 
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelException;
 import io.netty.channel.EventLoop;
 import io.netty.channel.ServerChannelRecvByteBufAllocator;
 import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollChannelOption;
+import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.channel.group.ChannelGroup;
+import io.netty.channel.group.ChannelGroupFuture;
+import io.netty.channel.group.ChannelMatcher;
 import io.netty.channel.group.DefaultChannelGroup;
+import io.netty.util.AttributeKey;
 import io.netty.util.NetUtil;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -26,6 +31,8 @@ import org.slf4j.Logger;
 public final class RouterSockets implements AutoCloseable {
     /** Netty accepts one connection in a poll, so 3,000 routers that send at once would need 30 s to connect. */
     private static final int MAX_ACCEPTS_PER_POLL = 256;
+
+    private static final AttributeKey<Boolean> CLOSED_BY_LISTENER = AttributeKey.valueOf(RouterSockets.class, "closed");
 
     private record Server(Address configuredAddress, Channel channel) {}
 
@@ -67,7 +74,7 @@ public final class RouterSockets implements AutoCloseable {
             if (!addresses.contains(server.configuredAddress)) {
                 servers.remove(server);
                 server.channel.close().awaitUninterruptibly();
-                connections.close(channel -> channel.parent() == server.channel).awaitUninterruptibly();
+                closeConnections(channel -> channel.parent() == server.channel).awaitUninterruptibly();
             }
         }
     }
@@ -79,16 +86,48 @@ public final class RouterSockets implements AutoCloseable {
         eventLoop
                 .submit(() -> {
                     RouterAccess earlier = access;
+                    servers.forEach(server -> setPasswords(server.channel, newAccess));
                     access = newAccess;
-                    servers.forEach(server -> setPasswords(server.channel));
-                    connections.close(channel -> !newAccess.keepsConnection(getSource(channel), earlier));
+                    closeConnections(channel -> !newAccess.keepsConnection(getSource(channel), earlier));
                 })
                 .syncUninterruptibly();
     }
 
-    private static void checkPasswordSupport(RouterAccess checked) throws IOException {
-        if (!Epoll.isAvailable() && !checked.encodePasswords().isEmpty()) {
+    private ChannelGroupFuture closeConnections(ChannelMatcher matcher) {
+        connections.stream()
+                .filter(matcher::matches)
+                .forEach(channel -> channel.attr(CLOSED_BY_LISTENER).set(true));
+        return connections.close(matcher);
+    }
+
+    /** Returns whether a change of the settings has ended the connection, which is then no lost session. */
+    static boolean isClosedByListener(Channel channel) {
+        return channel.hasAttr(CLOSED_BY_LISTENER);
+    }
+
+    /**
+     * Installs the passwords of {@code checked} in a socket of its own. The kernel limits the keys of each socket, and a failure
+     * at a listening one could not be undone, since Netty records only a complete change.
+     */
+    public static void checkPasswordSupport(RouterAccess checked) throws IOException {
+        Map<InetAddress, byte[]> keys = checked.encodePasswords();
+        if (keys.isEmpty()) {
+            return;
+        }
+        if (!Epoll.isAvailable()) {
             throw new IOException("passwords: TCP-MD5 requires Linux with epoll", Epoll.unavailabilityCause());
+        }
+        Channel probe = new EpollServerSocketChannel();
+        try {
+            probe.config().setOption(EpollChannelOption.TCP_MD5SIG, keys);
+        } catch (ChannelException e) {
+            throw new IOException(
+                    "passwords: the kernel refuses " + keys.size()
+                            + " TCP-MD5 keys for one socket; each takes about 150"
+                            + " bytes of the sysctl net.core.optmem_max (" + e.getMessage() + ")",
+                    e);
+        } finally {
+            probe.unsafe().closeForcibly();
         }
     }
 
@@ -97,11 +136,11 @@ public final class RouterSockets implements AutoCloseable {
                 .setRecvByteBufAllocator(new ServerChannelRecvByteBufAllocator()
                         .respectMaybeMoreData(false)
                         .maxMessagesPerRead(MAX_ACCEPTS_PER_POLL));
-        setPasswords(server);
+        setPasswords(server, access);
     }
 
-    private void setPasswords(Channel server) {
-        Map<InetAddress, byte[]> keys = access.encodePasswords();
+    private static void setPasswords(Channel server, RouterAccess serverAccess) {
+        Map<InetAddress, byte[]> keys = serverAccess.encodePasswords();
         if (server.localAddress() != null || !keys.isEmpty()) {
             server.config().setOption(EpollChannelOption.TCP_MD5SIG, keys);
         }

@@ -1,6 +1,8 @@
 package org.hopproof.router.session;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.Channel;
@@ -11,11 +13,15 @@ import io.netty.channel.epoll.EpollSocketChannel;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.hopproof.net.Address;
 import org.hopproof.net.Polling;
 import org.hopproof.net.Transport;
@@ -145,6 +151,40 @@ class ListenerReloadTest {
                 .filteredOn(router -> router.address().equals("127.0.1.2"))
                 .singleElement()
                 .matches(router -> router.isEstablished() && router.lostSessionCount() == 0);
+    }
+
+    @Test
+    void morePasswordsThanTheKernelTakesChangeNothing() throws IOException {
+        long maxOptionBytes = Long.parseLong(
+                Files.readAllLines(Path.of("/proc/sys/net/core/optmem_max")).get(0));
+        assumeTrue(maxOptionBytes <= 1 << 20, "the kernel takes 16,000 keys");
+        listener = BmpListener.start(createSettings(ONE_ADDRESS, Map.of("127.0.1.1", "first"), "127.0.1.1"), context);
+        Map<String, String> passwords = IntStream.range(0, 16_000)
+                .boxed()
+                .collect(Collectors.toMap(index -> "127.9." + (index >> 8) + "." + (index & 0xFF), index -> "secret"));
+
+        assertThatThrownBy(() -> reload(createSettings(ONE_ADDRESS, passwords, "127.9.0.0/16")))
+                .isInstanceOf(IOException.class)
+                .hasMessageContainingAll("16000 TCP-MD5 keys", "net.core.optmem_max");
+
+        waitForClose(startConnection("127.9.0.1", 0, "").channel());
+        connect("127.0.1.1", 0, "first");
+        reload(createSettings(ONE_ADDRESS, Map.of(), "127.9.0.0/16"));
+        connect("127.9.0.1", 0, "");
+    }
+
+    @Test
+    void theRemovalOfARouterDoesNotChangeTheHostsLostSessions() throws IOException {
+        listener = BmpListener.start(createSettings(ONE_ADDRESS, Map.of(), "127.0.1.1", "127.0.1.2"), context);
+        connect("127.0.1.2", 0, "").close();
+        Polling.waitUntil(() -> listEstablishedRouters().isEmpty());
+        Channel removed = connect("127.0.1.2", 0, "");
+
+        reload(createSettings(ONE_ADDRESS, Map.of(), "127.0.1.1"));
+        waitForClose(removed);
+        connect("127.0.1.1", 0, "");
+
+        assertThat(context.counters().lostSessions()).hasValue(1);
     }
 
     @Test
