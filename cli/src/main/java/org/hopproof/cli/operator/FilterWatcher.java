@@ -9,6 +9,7 @@ import java.util.function.Consumer;
 import org.hopproof.http.api.ApiException;
 import org.hopproof.http.api.FilterEndpoint.Report;
 import org.hopproof.net.Clock;
+import org.hopproof.router.facts.ReloadSchedule;
 import org.jspecify.annotations.Nullable;
 
 /**

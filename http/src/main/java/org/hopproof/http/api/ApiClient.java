@@ -2,6 +2,8 @@ package org.hopproof.http.api;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.netty.handler.codec.http.DefaultHttpRequest;
@@ -41,6 +43,14 @@ public final class ApiClient {
     private static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(60);
     private static final Map<Fingerprint, SslContext> TLS_CONTEXTS = new ConcurrentHashMap<>();
 
+    /** A filter is one string, which for a leak of a full table exceeds Jackson's default of 20,000,000 characters. */
+    private static final JsonFactory RESPONSE_FACTORY = JsonFactory.builder()
+            .streamReadConstraints(StreamReadConstraints.builder()
+                    .maxStringLength(Integer.MAX_VALUE)
+                    .build())
+            .build()
+            .setCodec(Json.MAPPER);
+
     private final ClientProfile profile;
     private final Duration timeout;
 
@@ -69,12 +79,17 @@ public final class ApiClient {
     /** Sends {@code body} as JSON and maps the response to {@code responseType}. */
     public <T> T send(HttpMethod method, String path, @Nullable Object body, Class<T> responseType) throws IOException {
         try (ClientCall call = startCall(method, path, body)) {
-            // A node of a later version may add fields.
-            return Json.MAPPER
-                    .readerFor(responseType)
-                    .without(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
-                    .readValue(call.readAllBytes());
+            return parseResponse(call.readAllBytes(), responseType);
         }
+    }
+
+    static <T> T parseResponse(byte[] body, Class<T> responseType) throws IOException {
+        // A node of a later version may add fields.
+        return Json.MAPPER
+                .readerFor(responseType)
+                .with(RESPONSE_FACTORY)
+                .without(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
+                .readValue(body);
     }
 
     /** Opens a response that is read line by line with no timeout, such as {@code events}. The caller closes it. */

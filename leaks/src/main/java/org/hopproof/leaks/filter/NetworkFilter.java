@@ -11,6 +11,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.hopproof.leaks.LeakTracker;
 import org.hopproof.leaks.LeakTracker.LeakCopy;
 import org.hopproof.node.Host;
@@ -23,6 +24,7 @@ import org.hopproof.router.facts.FilteringRouter;
 import org.hopproof.router.facts.LeakGroup;
 import org.hopproof.router.facts.RouteFilter;
 import org.hopproof.router.facts.RouterInspection;
+import org.hopproof.router.facts.RtrRechecks;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -48,6 +50,7 @@ public final class NetworkFilter implements FilterSource {
     private final LeakTracker leaks;
     private final Supplier<List<FilteringRouter>> routers;
     private final FactTable table;
+    private final RtrRechecks rechecks = new RtrRechecks();
     private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
     private final Queue<RulesChange> rulesChanges = new ConcurrentLinkedQueue<>();
     private final CompletableFuture<Void> firstFilter = new CompletableFuture<>();
@@ -144,6 +147,14 @@ public final class NetworkFilter implements FilterSource {
         pendingInspections = null;
         inspectionNanos = nowNanos + Math.max(PAUSE_FACTOR * (nowNanos - inspectionNanos), MIN_INSPECTION_PAUSE_NANOS);
         inspections = request.join();
+        Map<String, Integer> mismatchCounts = inspections.stream()
+                .collect(Collectors.toMap(
+                        inspection -> inspection.getStatus().address(),
+                        RouterInspection::getMismatchCount,
+                        Integer::sum));
+        if (rechecks.updateRouters(mismatchCounts, nowNanos)) {
+            listeners.forEach(Runnable::run);
+        }
         Map<LeakGroup.Source, Set<PrefixKey>> released = new HashMap<>();
         inspections.forEach(inspection -> released.putAll(inspection.getReleasedPrefixes()));
         boolean hasChanged = !released.equals(releasedPrefixes);
@@ -203,10 +214,10 @@ public final class NetworkFilter implements FilterSource {
 
     @Override
     public RouteFilter getFilter(@Nullable String address) {
-        return getDenials(address).filter;
+        return rechecks.applyToFilter(address, getDenials(address).filter);
     }
 
-    /** As {@link #getFilter}, with the leaks. */
+    /** Returns the filter for a watcher, which reloads it by itself, and the leaks. */
     public Denials getDenials(@Nullable String address) {
         Published current = published;
         Mode mode = address == null ? current.rules.getMode() : current.rules.getRouterMode(address);

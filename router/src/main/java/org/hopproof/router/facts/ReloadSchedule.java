@@ -1,4 +1,4 @@
-package org.hopproof.cli.operator;
+package org.hopproof.router.facts;
 
 import java.time.Duration;
 
@@ -7,9 +7,9 @@ import java.time.Duration;
  * routes, so one that is still applying the filter gets none, and a mismatch that no reload repairs gets ever fewer. Not
  * thread-safe.
  */
-final class ReloadSchedule {
-    static final Duration MIN_DELAY = Duration.ofSeconds(10);
-    static final Duration MAX_DELAY = Duration.ofMinutes(15);
+public final class ReloadSchedule {
+    private static final Duration MIN_DELAY = Duration.ofSeconds(10);
+    private static final Duration MAX_DELAY = Duration.ofMinutes(15);
 
     /** The mismatches at {@link #startNanos}; 0 if no delay is running. */
     private int startCount;
@@ -22,7 +22,7 @@ final class ReloadSchedule {
     private long backoffNanos = MIN_DELAY.toNanos();
 
     /** Takes each observation of the router. The caller must reload if it returns true. */
-    boolean isReloadDue(int mismatchCount, long nowNanos) {
+    public boolean isReloadDue(int mismatchCount, long nowNanos) {
         if (mismatchCount == 0) {
             startCount = 0;
             reloadedCount = 0;
@@ -46,7 +46,7 @@ final class ReloadSchedule {
     }
 
     /** The time that a load takes is no part of a delay. */
-    void postponeReload(long durationNanos) {
+    public void postponeReload(long durationNanos) {
         startNanos += durationNanos;
     }
 }
