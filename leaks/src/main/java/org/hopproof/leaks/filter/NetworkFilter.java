@@ -35,7 +35,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class NetworkFilter implements FilterSource {
     private static final int PAUSE_FACTOR = 4;
-    private static final long MAX_COPY_PAUSE_NANOS = TimeUnit.SECONDS.toNanos(4);
+    private static final long MAX_PAUSE_NANOS = TimeUnit.SECONDS.toNanos(4);
     private static final long MIN_INSPECTION_PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
     /** A filter, and the current leaks that it denies. */
@@ -125,7 +125,7 @@ public final class NetworkFilter implements FilterSource {
             LeakCopy copy = request.join();
             groups = copy.groups();
             copiedChangeCount = copy.changeCount();
-            copyNanos = nowNanos + Math.min(PAUSE_FACTOR * copy.durationNanos(), MAX_COPY_PAUSE_NANOS);
+            copyNanos = nowNanos + Math.min(PAUSE_FACTOR * copy.durationNanos(), MAX_PAUSE_NANOS);
             return true;
         }
         // A tracker that hangs on its disk would not report the end of a hold.
@@ -145,7 +145,7 @@ public final class NetworkFilter implements FilterSource {
             return false;
         }
         pendingInspections = null;
-        inspectionNanos = nowNanos + Math.max(PAUSE_FACTOR * (nowNanos - inspectionNanos), MIN_INSPECTION_PAUSE_NANOS);
+        inspectionNanos = nowNanos + computeInspectionPause(nowNanos - inspectionNanos);
         inspections = request.join();
         Map<String, Integer> mismatchCounts = inspections.stream()
                 .collect(Collectors.toMap(
@@ -160,6 +160,11 @@ public final class NetworkFilter implements FilterSource {
         boolean hasChanged = !released.equals(releasedPrefixes);
         releasedPrefixes = released;
         return hasChanged;
+    }
+
+    /** {@code durationNanos} includes any time for which the process was stopped, so the pause has a maximum. */
+    static long computeInspectionPause(long durationNanos) {
+        return Math.max(MIN_INSPECTION_PAUSE_NANOS, Math.min(PAUSE_FACTOR * durationNanos, MAX_PAUSE_NANOS));
     }
 
     private CompletableFuture<List<RouterInspection>> inspectRouters() {
