@@ -228,7 +228,13 @@ class DifferentialTest {
     /** The scenarios whose guards both ways to enforce need. */
     @ParameterizedTest
     @EnumSource(
-            names = {"IMPORT_FILTERS", "GRACEFUL_RESTART", "NODE_SUBNET_LEAK", "NEXT_HOP_LEAK", "SUMMARY_ONLY_AGGREGATE"
+            names = {
+                "IMPORT_FILTERS",
+                "GRACEFUL_RESTART",
+                "NODE_SUBNET_LEAK",
+                "NEXT_HOP_LEAK",
+                "STALE_ROUTES",
+                "SUMMARY_ONLY_AGGREGATE"
             })
     void filtersAsIfTheLeaksWereNeverAnnounced(Scenario selectedScenario, @TempDir Path directory) throws Exception {
         runScenario(selectedScenario, selectedScenario.spec.withSource(NetworkSpec.Source.FILTERING), directory);

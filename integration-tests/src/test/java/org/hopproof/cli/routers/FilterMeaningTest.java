@@ -205,7 +205,7 @@ class FilterMeaningTest {
                 "needs BIRD 3");
         String table = "protocol static { aspa { table hopproof_%s; }; route aspa %d providers 9, 4294967295;"
                 + " route aspa 64503 providers 9, 4294967295; %s }\n";
-        String marker = "route aspa 4294967295 providers 0, 4294967295;";
+        String marker = "route aspa 4294967295 providers 65535, 4294967295;";
         try (Namespace router = new Namespace(directory);
                 Neighbors neighbors = new Neighbors(Files.createDirectory(directory.resolve("neighbors")))) {
             neighbors.connectRouter(router);
@@ -231,6 +231,45 @@ class FilterMeaningTest {
                     "the routes " + expected,
                     Namespace.TIMEOUT,
                     () -> readInstalledPrefixes(router).equals(expected));
+        }
+    }
+
+    /** Both hosts have the fact of the leaks, and only the standby keeps 10.0.1.0/24. */
+    @ParameterizedTest
+    @CsvSource({"true, 2", "false, 1"})
+    void birdIgnoresTheKeptRoutesOfAStaleHostWhileTheOtherIsFresh(
+            boolean isStandbyFresh, int expectedRouteCount, @TempDir Path directory) throws Exception {
+        RouterKind kind = RouterKind.CURRENT_BIRD;
+        assumeTrue(
+                Namespace.isSupported("ip", "bird")
+                        && RouterKind.listAvailableKinds().contains(kind),
+                "needs BIRD 3");
+        String table = "protocol static { aspa { table hopproof_%s; }; route aspa 11 providers 64501; %s }\n";
+        String marker = "route aspa 4294967295 providers 65535, 4294967295;";
+        try (Namespace router = new Namespace(directory);
+                Neighbors neighbors = new Neighbors(Files.createDirectory(directory.resolve("neighbors")))) {
+            neighbors.connectRouter(router);
+            startRouter(router, kind);
+            neighbors.start();
+            neighbors.setAnnouncements(List.of(
+                    new Announcement(0, Neighbor.PEER, "10.0.0.0/24", "64501 10"),
+                    new Announcement(0, Neighbor.PEER, "10.0.1.0/24", "64501 11"),
+                    new Announcement(0, Neighbor.PEER, "10.0.2.0/24", "64501 11")));
+            Polling.waitUntil(
+                    "all routes",
+                    Namespace.TIMEOUT,
+                    () -> readInstalledPrefixes(router).size() == 3);
+            router.writeFile(
+                    "bird-rtr.conf",
+                    RouterLab.readShippedFile("filtering/bird-rtr.conf")
+                            + "protocol static { roa4 { table hopproof_kept4; }; route 10.0.1.0/24 max 24 as 64501; }\n"
+                            + table.formatted("facts", marker)
+                            + table.formatted("standby_facts", isStandbyFresh ? marker : ""));
+            router.waitForOutput("birdc -s router.ctl configure", "Reconfigur");
+            Polling.waitUntil(
+                    expectedRouteCount + " routes",
+                    Namespace.TIMEOUT,
+                    () -> readInstalledPrefixes(router).size() == expectedRouteCount);
         }
     }
 }

@@ -1,5 +1,6 @@
 package org.hopproof.cli.routers;
 
+import io.netty.util.NetUtil;
 import java.io.IOException;
 import java.util.stream.IntStream;
 import org.hopproof.formats.bgp.AttributeType;
@@ -19,6 +20,7 @@ final class RawUpdates {
     private final Neighbor neighbor;
     private final OpenMessage open = new OpenMessage();
     private final ByteWriter messages = new ByteWriter();
+    private byte[] nextHop;
 
     RawUpdates(Neighbor neighbor, boolean hasFourByteAsns) {
         this.neighbor = neighbor;
@@ -27,6 +29,13 @@ final class RawUpdates {
         open.families = Family.IPV4.getMask();
         open.hasFourByteAsns = hasFourByteAsns;
         open.hasExtendedMessages = true;
+        nextHop = NetUtil.createByteArrayFromIpAddressString(neighbor.getAddress(0));
+    }
+
+    /** Applies to the routes that are added later. */
+    RawUpdates setNextHop(String address) {
+        nextHop = NetUtil.createByteArrayFromIpAddressString(address);
+        return this;
     }
 
     RawUpdates addRoute(int prefixNumber, int... path) {
@@ -60,12 +69,7 @@ final class RawUpdates {
         ByteWriter attributes = new ByteWriter();
         writeAttribute(attributes, WELL_KNOWN, AttributeType.ORIGIN.code, new ByteWriter().writeByte(0));
         writeAttribute(attributes, WELL_KNOWN, AttributeType.AS_PATH.code, encodePath(path, open.hasFourByteAsns));
-        // 198.51.100.0 and the host number.
-        writeAttribute(
-                attributes,
-                WELL_KNOWN,
-                AttributeType.NEXT_HOP.code,
-                new ByteWriter().writeInt(0xC6336400 | neighbor.hostNumber));
+        writeAttribute(attributes, WELL_KNOWN, AttributeType.NEXT_HOP.code, new ByteWriter().writeBytes(nextHop));
         return attributes;
     }
 

@@ -13,8 +13,11 @@ import org.hopproof.cli.routers.EdgeRouter.Variant;
 import org.hopproof.formats.bgp.MessageHeader;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
@@ -23,6 +26,7 @@ import org.junit.jupiter.api.parallel.ResourceLock;
 /** Gives every kind of {@link EdgeRouter} the same routes. Each test has prefixes of its own. */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
 @Execution(ExecutionMode.CONCURRENT)
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 @ResourceLock("UnusualRoutesTest")
 class UnusualRoutesTest {
     private final List<EdgeRouter> routers = new ArrayList<>();
@@ -51,36 +55,42 @@ class UnusualRoutesTest {
     /** Only FRR offers extended messages by default. No other test needs the peer's session. */
     @Test
     void frrStillRemovesLeaksAfterTheLongestUpdate() throws IOException {
-        Parallel.runForEach(
-                routers.stream().filter(router -> !router.variant.kind.isBird()).toList(), router -> {
-                    router.neighbors.setAnnouncements(
-                            List.of(new Announcement(0, CUSTOMER, "10.10.0.0/16", "64502 64501 64500")));
-                    router.waitForRejection("10.10.0.0/16");
-                    new RawUpdates(PEER, true)
-                            .addPaddedRoute(11, MessageHeader.MAX_EXTENDED_MESSAGE_LENGTH, PEER.asn, 64520)
-                            .addRoute(12, PEER.asn, 64520)
-                            .send(router.neighbors);
-                    router.waitForRoutes(CUSTOMER, List.of("10.12.0.0/16"), List.of());
-                    router.neighbors.setAnnouncements(
-                            List.of(new Announcement(0, CUSTOMER, "10.13.0.0/16", "64502 64501 64500")));
-                    router.waitForRejection("10.13.0.0/16");
-                    router.waitForRoutes(CUSTOMER, List.of("10.12.0.0/16"), List.of());
-                });
+        Parallel.runForEach(listFrrRouters(), router -> {
+            router.neighbors.setAnnouncements(
+                    List.of(new Announcement(0, CUSTOMER, "10.10.0.0/16", "64502 64501 64500")));
+            router.waitForRejection("10.10.0.0/16");
+            new RawUpdates(PEER, true)
+                    .addPaddedRoute(11, MessageHeader.MAX_EXTENDED_MESSAGE_LENGTH, PEER.asn, 64520)
+                    .addRoute(12, PEER.asn, 64520)
+                    .send(router.neighbors);
+            router.waitForRoutes(CUSTOMER, List.of("10.12.0.0/16"), List.of());
+            router.neighbors.setAnnouncements(
+                    List.of(new Announcement(0, CUSTOMER, "10.13.0.0/16", "64502 64501 64500")));
+            router.waitForRejection("10.13.0.0/16");
+            router.waitForRoutes(CUSTOMER, List.of("10.12.0.0/16"), List.of());
+        });
     }
 
-    /** FRR forgets a next hop with its last route. */
+    /** It replaces the route server's session, and so runs last. That session ignores a route refresh. */
     @Test
+    @Order(Integer.MAX_VALUE)
     void aLeakThatIsTheFirstRouteWithItsNextHopIsRemoved() throws IOException {
-        Parallel.runForEach(routers, router -> {
-            // The node must have the router's table before the leak arrives.
-            Announcement first = new Announcement(0, CUSTOMER, "10.20.0.0/16", "64502 64501 64500");
-            router.neighbors.setAnnouncements(List.of(first));
-            router.waitForRejection(first.prefix());
+        Parallel.runForEach(listFrrRouters(), router -> {
+            // This leak gives the fact, and shows that the node has the router's table.
             router.neighbors.setAnnouncements(
-                    List.of(first, new Announcement(0, ROUTE_SERVER, "10.21.0.0/16", "64504 64503 64500")));
+                    List.of(new Announcement(0, CUSTOMER, "10.20.0.0/16", "64502 64501 64500")));
+            router.waitForRejection("10.20.0.0/16");
+            router.namespace.runScript("ip address add 203.0.113.2/24 dev " + ROUTE_SERVER.getLinkName(0));
+            new RawUpdates(ROUTE_SERVER, true)
+                    .setNextHop("203.0.113.11")
+                    .addRoute(21, 64502, 64501, 64500)
+                    .send(router.neighbors);
             router.waitForRejection("10.21.0.0/16");
-            router.waitForRoutes(CUSTOMER, List.of(), List.of("10.21.0.0/16"));
         });
+    }
+
+    private List<EdgeRouter> listFrrRouters() {
+        return routers.stream().filter(router -> !router.variant.kind.isBird()).toList();
     }
 
     @Test

@@ -162,14 +162,18 @@ final class MonitoredPeer {
         return isWatched(family, isPostPolicy);
     }
 
-    /** The tag of a route as received is that of its prefix after the import policy, which with ADD-PATH may be another path's. */
+    /**
+     * The tag of a route as received is that of its prefix after the import policy, which with ADD-PATH may be another path's.
+     * It does not count if the neighbor has sent it too, since the policy may only have passed it on.
+     */
     private void updateTag(Family family, Update route, int index) {
         RouteStore store = getStore(family);
+        boolean hasTag = store.getSets().getKind(store.getSetId(index)) == DENIED;
         store.setTagged(
                 index,
                 (isLocRib || isWatched(family, true))
-                        ? store.getSets().getKind(store.getSetId(index)) == DENIED
-                        : (acceptedPrefixes.isTagged(route) && !hasAddPath(family)));
+                        ? hasTag
+                        : (!hasTag && acceptedPrefixes.isTagged(route) && !hasAddPath(family)));
     }
 
     boolean hasAddPath(Family family) {

@@ -69,7 +69,9 @@ final class PeerInspector implements LeakInspector {
         }
         // With ADD-PATH, an accepted prefix may be that of another path.
         if (peer.showsImportPolicy(family) && !peer.hasAddPath(family)) {
-            return peer.acceptedPrefixes.containsPrefix(leak) ? FilteringRouter.ACCEPTED : FilteringRouter.DENIED;
+            // A tag that the store lacks is the neighbor's.
+            boolean isAccepted = peer.acceptedPrefixes.containsPrefix(leak) || peer.acceptedPrefixes.isTagged(leak);
+            return isAccepted ? FilteringRouter.ACCEPTED : FilteringRouter.DENIED;
         }
         return instance.isSelected(leak, (int) store.getSets().getDetail(setId)) ? FilteringRouter.ACCEPTED : 0;
     }

@@ -14,7 +14,7 @@ final class IosXrFilter {
                 text,
                 "as-path-set hopproof-kept",
                 patterns.keptFirstAsns().stream()
-                        .map(asn -> "ios-regex '^" + asn + "_'")
+                        .map(asn -> "ios-regex '^" + AsnPatterns.formatPattern(asn) + "_'")
                         .toList());
         appendPolicy(text, "hopproof-upstream", patterns.upstream());
         appendPolicy(text, "hopproof-downstream", patterns.downstream());
@@ -26,7 +26,7 @@ final class IosXrFilter {
                 text,
                 "as-path-set " + name,
                 sequences.stream()
-                        .map(sequence -> "ios-regex '_" + sequence.format("_", "(_[0-9]+)*_") + "_'")
+                        .map(sequence -> "ios-regex '_" + sequence.formatForText("_") + "_'")
                         .toList());
         text.append("""
                 route-policy %1$s

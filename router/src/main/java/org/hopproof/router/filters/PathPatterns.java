@@ -2,6 +2,7 @@ package org.hopproof.router.filters;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.hopproof.core.path.Asn;
 import org.hopproof.router.enforcement.PrefixKey;
@@ -27,11 +28,21 @@ record PathPatterns(
     record Sequence(List<Long> near, List<Long> far) {
         /** Joins the ASNs by {@code separator}, and the two parts by {@code gap}. */
         String format(String separator, String gap) {
-            return join(near, separator) + (far.isEmpty() ? "" : gap + join(far, separator));
+            return format(separator, gap, String::valueOf);
         }
 
-        private static String join(List<Long> asns, String separator) {
-            return asns.stream().map(String::valueOf).collect(Collectors.joining(separator));
+        /** As {@link #format(String, String)}, for a router that matches the path's text in any notation. */
+        String formatForText(String separator) {
+            return format(
+                    separator, "(" + separator + AsnPatterns.ANY_ASN + ")*" + separator, AsnPatterns::formatPattern);
+        }
+
+        private String format(String separator, String gap, Function<Long, String> formatter) {
+            return join(near, separator, formatter) + (far.isEmpty() ? "" : gap + join(far, separator, formatter));
+        }
+
+        private static String join(List<Long> asns, String separator, Function<Long, String> formatter) {
+            return asns.stream().map(formatter).collect(Collectors.joining(separator));
         }
     }
 

@@ -1,11 +1,14 @@
 package org.hopproof.router.rtr;
 
 import io.netty.buffer.ByteBuf;
+import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.hopproof.router.enforcement.PrefixKey;
 import org.hopproof.router.facts.Fact;
 import org.hopproof.router.facts.LeakPattern;
@@ -19,11 +22,14 @@ import org.hopproof.router.facts.RouteFilter.KeptRoute;
 record RtrRecords(Map<Integer, List<Integer>> nonProviders, Set<KeptRoute> keptRoutes) {
     static final RtrRecords EMPTY = new RtrRecords(Map.of(), Set.of());
 
-    /** Present while the log is fresh, so that a router prefers this host to a stale one. No valid path has AS 0. */
-    static final Fact FRESH_MARKER = new Fact(-1, 0);
+    /** Present while the log is fresh, so that a router prefers this host to a stale one. RFC 7300 reserves both ASNs. */
+    static final Fact FRESH_MARKER = new Fact(-1, 65_535);
 
     /** Listed by each record that a route from a provider is checked against. */
     private static final int DOWNSTREAM_MARKER = -1;
+
+    private static final Comparator<KeptRoute> ROUTE_ORDER =
+            Comparator.comparing(KeptRoute::prefix).thenComparing(KeptRoute::firstAsn, Integer::compareUnsigned);
 
     private static final int ANNOUNCE = 1;
     private static final int WITHDRAW = 0;
@@ -48,9 +54,25 @@ record RtrRecords(Map<Integer, List<Integer>> nonProviders, Set<KeptRoute> keptR
         return new RtrRecords(nonProviders, Set.copyOf(filter.keptRoutes()));
     }
 
-    /** BIRD applies each PDU as it arrives, so a kept route precedes the facts that would deny it, and outlasts them. */
+    /**
+     * Returns the records to send after {@code previous}. BIRD applies each PDU as it arrives, and prefixes must precede ASPA
+     * records. So a kept route outlasts a change of the facts, which could still deny it, by one response.
+     */
+    RtrRecords limitChanges(RtrRecords previous) {
+        if (nonProviders.equals(previous.nonProviders)) {
+            return this;
+        }
+        Set<KeptRoute> routes = new HashSet<>(keptRoutes);
+        routes.addAll(previous.keptRoutes);
+        return new RtrRecords(nonProviders, Set.copyOf(routes));
+    }
+
+    /** The protocol orders PDUs by type, and announcements first. Announced prefixes descend, and all else ascends. */
     void writeChanges(RtrRecords previous, ByteBuf output) {
-        writePrefixes(keptRoutes, previous.keptRoutes, ANNOUNCE, output);
+        for (int ipVersion : List.of(4, 6)) {
+            writePrefixes(selectRoutes(previous, ipVersion).sorted(ROUTE_ORDER.reversed()), ANNOUNCE, output);
+            writePrefixes(previous.selectRoutes(this, ipVersion).sorted(ROUTE_ORDER), WITHDRAW, output);
+        }
         nonProviders.forEach((subject, candidates) -> {
             if (!candidates.equals(previous.nonProviders.get(subject))) {
                 writeAspa(subject, candidates, ANNOUNCE, output);
@@ -59,7 +81,12 @@ record RtrRecords(Map<Integer, List<Integer>> nonProviders, Set<KeptRoute> keptR
         previous.nonProviders.keySet().stream()
                 .filter(subject -> !nonProviders.containsKey(subject))
                 .forEach(subject -> writeAspa(subject, List.of(), WITHDRAW, output));
-        writePrefixes(previous.keptRoutes, keptRoutes, WITHDRAW, output);
+    }
+
+    /** Returns the kept routes that {@code other} lacks. */
+    private Stream<KeptRoute> selectRoutes(RtrRecords other, int ipVersion) {
+        return keptRoutes.stream()
+                .filter(route -> route.prefix().ipVersion() == ipVersion && !other.keptRoutes.contains(route));
     }
 
     private static void writeAspa(int subject, List<Integer> candidates, int flags, ByteBuf output) {
@@ -68,23 +95,21 @@ record RtrRecords(Map<Integer, List<Integer>> nonProviders, Set<KeptRoute> keptR
         candidates.forEach(output::writeInt);
     }
 
-    private static void writePrefixes(Set<KeptRoute> routes, Set<KeptRoute> excludedRoutes, int flags, ByteBuf output) {
-        for (KeptRoute route : routes) {
+    private static void writePrefixes(Stream<KeptRoute> routes, int flags, ByteBuf output) {
+        for (KeptRoute route : routes.toList()) {
             PrefixKey prefix = route.prefix();
-            if (!excludedRoutes.contains(route)) {
-                boolean isIpv4 = prefix.ipVersion() == 4;
-                Pdu.writeHeader(output, isIpv4 ? Pdu.IPV4_PREFIX : Pdu.IPV6_PREFIX, 0, isIpv4 ? 12 : 24);
-                output.writeByte(flags)
-                        .writeByte(prefix.length())
-                        .writeByte(prefix.length())
-                        .writeByte(0);
-                if (isIpv4) {
-                    output.writeInt((int) (prefix.high() >>> Integer.SIZE));
-                } else {
-                    output.writeLong(prefix.high()).writeLong(prefix.low());
-                }
-                output.writeInt(route.firstAsn());
+            boolean isIpv4 = prefix.ipVersion() == 4;
+            Pdu.writeHeader(output, isIpv4 ? Pdu.IPV4_PREFIX : Pdu.IPV6_PREFIX, 0, isIpv4 ? 12 : 24);
+            output.writeByte(flags)
+                    .writeByte(prefix.length())
+                    .writeByte(prefix.length())
+                    .writeByte(0);
+            if (isIpv4) {
+                output.writeInt((int) (prefix.high() >>> Integer.SIZE));
+            } else {
+                output.writeLong(prefix.high()).writeLong(prefix.low());
             }
+            output.writeInt(route.firstAsn());
         }
     }
 }

@@ -28,6 +28,9 @@ final class RtrSession extends ByteToMessageDecoder {
     /** The protocol's minimum: a router keeps the facts of a dead node for this long. */
     private static final int EXPIRE_SECONDS = 600;
 
+    /** Keeps an Error Report within the longest PDU, of 65,535 bytes. */
+    private static final int MAX_COPIED_LENGTH = 65_000;
+
     private enum Response {
         ALL_RECORDS,
         CHANGES,
@@ -44,6 +47,7 @@ final class RtrSession extends ByteToMessageDecoder {
     private int serial;
     private boolean hasVersion;
     private boolean isNotified;
+    private boolean hasDeferredChanges;
     private boolean hasFailed;
 
     RtrSession(Channel channel, Supplier<RouteFilter> filters, Consumer<String> warnings) {
@@ -87,9 +91,11 @@ final class RtrSession extends ByteToMessageDecoder {
                     Pdu.CORRUPT_DATA,
                     input,
                     "PDU type " + type + " has length " + length + "; expected " + queryLength);
+        } else if (input.readableBytes() < length) {
+            return false;
         } else if (type == Pdu.SERIAL_QUERY && sentFilter != null && field != sessionId) {
             failSession(Pdu.CORRUPT_DATA, input, "session id " + field + " is not " + sessionId);
-        } else if (input.readableBytes() >= length) {
+        } else {
             hasVersion = true;
             input.skipBytes(Pdu.HEADER_LENGTH);
             pendingResponse = type == Pdu.RESET_QUERY
@@ -119,8 +125,11 @@ final class RtrSession extends ByteToMessageDecoder {
         warnings.accept(cause);
         byte[] text = cause.getBytes(UTF_8);
         ByteBuf report = channel.alloc().buffer();
-        Pdu.writeHeader(report, Pdu.ERROR_REPORT, errorCode, 2 * Integer.BYTES + Pdu.HEADER_LENGTH + text.length);
-        report.writeInt(Pdu.HEADER_LENGTH).writeBytes(input, Pdu.HEADER_LENGTH);
+        // The report has as much of the PDU as has arrived, since a wrong header may state any length.
+        long statedLength = Math.max(input.getUnsignedInt(input.readerIndex() + 4), Pdu.HEADER_LENGTH);
+        int copyLength = (int) Math.min(statedLength, Math.min(input.readableBytes(), MAX_COPIED_LENGTH));
+        Pdu.writeHeader(report, Pdu.ERROR_REPORT, errorCode, 2 * Integer.BYTES + copyLength + text.length);
+        report.writeInt(copyLength).writeBytes(input, copyLength);
         channel.writeAndFlush(report.writeInt(text.length).writeBytes(text)).addListener(ChannelFutureListener.CLOSE);
     }
 
@@ -135,7 +144,9 @@ final class RtrSession extends ByteToMessageDecoder {
             channel.writeAndFlush(Pdu.writeHeader(channel.alloc().buffer(), Pdu.CACHE_RESET, 0, 0));
         } else if (response != null) {
             sendRecords(response == Response.CHANGES ? sentRecords : RtrRecords.EMPTY);
-        } else if (sentFilter != null && !isNotified && !filters.get().equals(sentFilter)) {
+        } else if (sentFilter != null
+                && !isNotified
+                && (hasDeferredChanges || !filters.get().equals(sentFilter))) {
             isNotified = true;
             channel.writeAndFlush(Pdu.writeHeader(channel.alloc().buffer(), Pdu.SERIAL_NOTIFY, sessionId, Integer.BYTES)
                     .writeInt(serial + 1));
@@ -144,10 +155,12 @@ final class RtrSession extends ByteToMessageDecoder {
 
     private void sendRecords(RtrRecords previous) {
         RouteFilter filter = filters.get();
-        if (isNotified || !filter.equals(sentFilter)) {
+        if (isNotified || hasDeferredChanges || !filter.equals(sentFilter)) {
             serial++;
             sentFilter = filter;
-            sentRecords = RtrRecords.create(filter);
+            RtrRecords records = RtrRecords.create(filter);
+            sentRecords = records.limitChanges(previous);
+            hasDeferredChanges = !sentRecords.equals(records);
         }
         isNotified = false;
         ByteBuf output = Pdu.writeHeader(channel.alloc().buffer(), Pdu.CACHE_RESPONSE, sessionId, 0);
@@ -157,6 +170,9 @@ final class RtrSession extends ByteToMessageDecoder {
                 .writeInt(REFRESH_SECONDS)
                 .writeInt(RETRY_SECONDS)
                 .writeInt(EXPIRE_SECONDS));
+        if (hasDeferredChanges) {
+            sendPending();
+        }
     }
 
     @Override

@@ -1,24 +1,21 @@
 package org.hopproof.router.tokens;
 
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
-import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.hopproof.prover.budget.LinkTokenList;
 import org.hopproof.prover.budget.LinkTokenList.Link;
+import org.hopproof.router.filters.AsnPatterns;
 
 /** Configuration for BIRD and FRR that attaches each exported half of a network's link tokens. */
 public final class TokenConfig {
-    /** FRR tries the entries of a route map in turn, so the neighbors are grouped by the last two digits of their ASNs. */
-    private static final int GROUP_COUNT = 100;
+    /** FRR tries the entries of a route map in turn, so the clients are selected in groups. A command may have 4,096 characters. */
+    private static final int CLIENTS_PER_GROUP = 50;
 
     private static final int LAST_FRR_SEQUENCE_NUMBER = 65535;
-
-    /** An FRR command may have 4,096 characters. */
-    private static final int MAX_CLIENTS_PER_LINE = 100;
 
     /** Selects a token by the first AS. Only a route server's map calls it, for that server's clients. */
     private static final String CLIENT_MAP = "HOPPROOF-CLIENT-TOKENS";
@@ -122,15 +119,10 @@ public final class TokenConfig {
                 no bgp as-path access-list %1$s
                 bgp as-path access-list %1$s seq 65535 deny ^$
                 """.formatted(listName));
-        List<Link> links = server.selectLinks(tokens);
-        for (int start = 0; start < links.size(); start += MAX_CLIENTS_PER_LINE) {
-            text.append(links.subList(start, Math.min(links.size(), start + MAX_CLIENTS_PER_LINE)).stream()
-                    .map(link -> String.valueOf(link.neighbor()))
-                    .collect(Collectors.joining(
-                            "|",
-                            "bgp as-path access-list %s seq %d permit ^("
-                                    .formatted(listName, start / MAX_CLIENTS_PER_LINE + 1),
-                            ")_\n")));
+        List<List<Link>> groups = splitIntoGroups(server.selectLinks(tokens));
+        for (int index = 0; index < groups.size(); index++) {
+            text.append("bgp as-path access-list %s seq %d permit %s\n"
+                    .formatted(listName, index + 1, formatFirstAsPattern(groups.get(index))));
         }
         String mapName = "HOPPROOF-IMPORT-VIA-" + server.asn();
         text.append(
@@ -139,31 +131,36 @@ public final class TokenConfig {
     }
 
     private static void appendFirstAsMaps(StringBuilder text, List<Link> clientLinks) {
-        Map<Long, List<Link>> groups = clientLinks.stream()
-                .collect(Collectors.groupingBy(
-                        link -> link.neighbor() % GROUP_COUNT, TreeMap::new, Collectors.toList()));
-        groups.forEach((remainder, links) -> {
-            String groupName = "HOPPROOF-FIRST-AS-ENDS-%02d".formatted(remainder);
+        List<List<Link>> groups = splitIntoGroups(clientLinks);
+        for (int groupIndex = 0; groupIndex < groups.size(); groupIndex++) {
+            List<Link> links = groups.get(groupIndex);
+            String groupName = "HOPPROOF-CLIENT-GROUP-" + (groupIndex + 1);
             for (int index = 0; index < links.size(); index++) {
-                long neighbor = links.get(index).neighbor();
+                Link link = links.get(index);
                 appendPathEntry(
                         text,
                         groupName,
                         index + 1,
-                        "HOPPROOF-FIRST-AS-" + neighbor,
-                        "^" + neighbor + "_",
-                        "HOPPROOF-IMPORT-" + neighbor);
+                        "HOPPROOF-FIRST-AS-" + link.neighbor(),
+                        formatFirstAsPattern(List.of(link)),
+                        "HOPPROOF-IMPORT-" + link.neighbor());
             }
             appendLastEntry(text, groupName);
-            appendPathEntry(
-                    text,
-                    CLIENT_MAP,
-                    remainder + 1,
-                    groupName,
-                    "^([0-9]*%1$02d|%1$d)_".formatted(remainder),
-                    groupName);
-        });
+            appendPathEntry(text, CLIENT_MAP, groupIndex + 1, groupName, formatFirstAsPattern(links), groupName);
+        }
         appendLastEntry(text, CLIENT_MAP);
+    }
+
+    private static List<List<Link>> splitIntoGroups(List<Link> links) {
+        return IntStream.iterate(0, start -> start < links.size(), start -> start + CLIENTS_PER_GROUP)
+                .mapToObj(start -> links.subList(start, Math.min(links.size(), start + CLIENTS_PER_GROUP)))
+                .toList();
+    }
+
+    private static String formatFirstAsPattern(List<Link> links) {
+        return links.stream()
+                .map(link -> AsnPatterns.formatPattern(link.neighbor()))
+                .collect(Collectors.joining("|", "^(", ")_"));
     }
 
     private static void appendPathEntry(

@@ -222,6 +222,16 @@ class BmpSessionTest {
         assertThat(inspectCustomersLeak()).isEqualTo(FilteringRouter.DENIED | FilteringRouter.HAS_OTHER_ROUTE);
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {0, POST_POLICY})
+    void aTagThatTheNeighborHasSentShowsNoDenial(int firstFlags) {
+        String leak =
+                encodeUpdate("", encodePath(CUSTOMER, 64500) + TestMessages.encodeCommunities(ASN, 7909, 13), PREFIX);
+        sendUpdate(firstFlags, CUSTOMER, leak);
+        sendUpdate(firstFlags ^ POST_POLICY, CUSTOMER, leak);
+        assertThat(inspectCustomersLeak()).isEqualTo(FilteringRouter.ACCEPTED);
+    }
+
     @Test
     void takesAnyReceivedRouteForAnAlternativeIfTheRouterShowsNoImportPolicy() {
         sendUpdate(0, CUSTOMER, encodeUpdate("", encodePath(CUSTOMER, 64500), PREFIX));

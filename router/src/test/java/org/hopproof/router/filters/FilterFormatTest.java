@@ -172,13 +172,28 @@ class FilterFormatTest {
         assertThat(List.of(new int[] {112}, new int[] {1, 11})).noneMatch(path -> router.matchesPath("kept", path));
     }
 
+    @ParameterizedTest
+    @CsvSource({"FRR", "IOSXR"})
+    void aFilterMatchesAPathInEveryNotation(FilterFormat format) {
+        String configuration = format.formatFilter(new RouteFilter(
+                true,
+                List.of(new LeakPattern(new Fact(65_540, 3), new Fact(1, 2))),
+                List.of(new KeptRoute(new PrefixKey(4, 24, 0xC0000200L << 32, 0), 65_540))));
+        FilterInterpreter router = new FilterInterpreter(format, configuration, false);
+        assertThat(List.of("1 2 65537 3 65540", "1 2 1.1 3 1.4", "0.1 0.2 1.1 0.3 1.4"))
+                .allMatch(path -> router.matchesText("downstream", path));
+        assertThat(List.of("1.1 2 3 1.4", "1 2 1.3 1.4", "1 2 3 1.40", "1 2 3 104"))
+                .noneMatch(path -> router.matchesText("downstream", path));
+        assertThat(List.of("65540 1", "1.4 1")).allMatch(path -> router.matchesText("kept", path));
+    }
+
     @Test
     void aCustomersLeakChangesOnlyTheUpstreamListOfFrr() {
         String empty = FilterFormat.FRR.formatFilter(RouteFilter.EMPTY);
         String filter = FilterFormat.FRR.formatFilter(
                 new RouteFilter(true, List.of(new LeakPattern(new Fact(3, 2), null)), List.of()));
         assertThat(FilterFormat.FRR.formatChange(empty, filter))
-                .contains("HOPPROOF-UPSTREAM seq 1 permit _(2 3)_")
+                .contains("HOPPROOF-UPSTREAM seq 1 permit _((0[.])?2 (0[.])?3)_")
                 .doesNotContain("DOWNSTREAM", "KEPT");
         assertThat(FilterFormat.FRR.formatChange(filter, empty))
                 .contains("no bgp as-path access-list HOPPROOF-UPSTREAM")

@@ -77,7 +77,11 @@ final class FilterInterpreter {
 
     /** {@code path} starts with the neighbor. */
     boolean matchesPath(String list, int[] path) {
-        String text = Arrays.stream(path).mapToObj(Integer::toUnsignedString).collect(Collectors.joining(" "));
+        return matchesText(
+                list, Arrays.stream(path).mapToObj(Integer::toUnsignedString).collect(Collectors.joining(" ")));
+    }
+
+    boolean matchesText(String list, String text) {
         return patternsByList.getOrDefault(list, List.of()).stream()
                 .anyMatch(pattern -> pattern.matcher(text).matches());
     }

@@ -31,7 +31,7 @@ import org.slf4j.helpers.NOPLogger;
 /** PDUs are written in hexadecimal, as the draft's diagrams give their fields. */
 class RtrListenerTest implements FilterSource {
     private static final String RESET_QUERY = "0202000000000008";
-    private static final String FRESH_MARKER = "020b010000000014" + "ffffffff" + "00000000" + "ffffffff";
+    private static final String FRESH_MARKER = "020b010000000014" + "ffffffff" + "0000ffff" + "ffffffff";
 
     private final Transport transport = new Transport("rtr-test", 1, Transport.Interceptor.NONE);
     private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
@@ -147,6 +147,51 @@ class RtrListenerTest implements FilterSource {
                         "0207" + session + "00000018" + "00000002" + "0000001e" + "00000001" + "00000258");
         assertThat(sendQuery(socket, "0201" + session + "0000000c00000002")).hasSize(2);
         assertThat(sendQuery(socket, "0201" + session + "0000000c00000001")).containsExactly("0208000000000008");
+    }
+
+    private static KeptRoute createKeptRoute(int ipVersion, int firstByte) {
+        return new KeptRoute(new PrefixKey(ipVersion, 8, (long) firstByte << 56, 0), 2);
+    }
+
+    /** Returns the type, the flags and the first byte of the address of each prefix PDU, and the type of any other. */
+    private static List<String> summarizePdus(List<String> pdus) {
+        return pdus.stream()
+                .map(pdu -> pdu.substring(2, 4)
+                        + (pdu.matches("020[46].*") ? " " + pdu.substring(16, 18) + " " + pdu.substring(24, 26) : ""))
+                .toList();
+    }
+
+    @Test
+    void ordersPrefixesAndWithdrawsAKeptRouteOnlyAfterItsFacts() throws IOException {
+        filter = new RouteFilter(
+                false,
+                createFilter(new Fact(3, 2)).patterns(),
+                List.of(
+                        createKeptRoute(4, 1),
+                        createKeptRoute(4, 2),
+                        createKeptRoute(4, 0xC0),
+                        createKeptRoute(6, 1),
+                        createKeptRoute(6, 2)));
+        Socket socket = connect("127.0.0.1");
+        List<String> response = sendQuery(socket, RESET_QUERY);
+        String session = response.get(0).substring(4, 8);
+        assertThat(summarizePdus(response))
+                .containsExactly("03", "04 01 c0", "04 01 02", "04 01 01", "06 01 02", "06 01 01", "0b", "07");
+
+        filter = RouteFilter.EMPTY;
+        assertThat(summarizePdus(sendQuery(socket, "0201" + session + "0000000c00000001")))
+                .containsExactly("03", "0b", "07");
+        assertThat(readPdu(socket)).isEqualTo("0200" + session + "0000000c00000003");
+        assertThat(summarizePdus(sendQuery(socket, "0201" + session + "0000000c00000002")))
+                .containsExactly("03", "04 00 01", "04 00 02", "04 00 c0", "06 00 01", "06 00 02", "07");
+    }
+
+    @Test
+    void anErrorReportHasTheWholeQuery() throws IOException {
+        Socket socket = connect("127.0.0.1");
+        int sessionId = Integer.parseInt(sendQuery(socket, RESET_QUERY).get(0).substring(4, 8), 16);
+        String query = "0201%04x0000000c00000001".formatted(sessionId ^ 1);
+        assertThat(sendQuery(socket, query)).singleElement().asString().matches("020a0000.{8}0000000c" + query + ".+");
     }
 
     @Test

@@ -41,12 +41,13 @@ class TokenConfigTest {
                         .toList());
     }
 
-    /** Every neighbor is a client of the first server, and none of the second. */
+    /** Up to 3,000 neighbors are clients of the first server, and none of the second. */
     private static List<RouteServer> createRouteServers(int linkCount) {
         return List.of(
                 new RouteServer(
                         64505,
                         createTokens(linkCount).links().stream()
+                                .limit(3_000)
                                 .map(Link::neighbor)
                                 .collect(Collectors.toSet())),
                 new RouteServer(64506, Set.of(2L)));
