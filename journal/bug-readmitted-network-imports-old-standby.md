@@ -4,7 +4,7 @@ A model found it in 0.5.0. The standby was `ready` without a block and a custome
 
 **Cause.** A revocation clears the committer and the security sequence number, so every host passed both checks of the import. So did a host that 0.4.0 had removed.
 
-**Fix.** The count of bindings survives a revocation. Unless it shows that the network only ever had one host, the import waits for `standby import`, which prints its warnings now.
+**Fix.** The count of bindings survives a revocation. Unless it shows that the network only ever had one host, the import waits for `standby import`.
 The other hosts are dropped, because nothing shows that they were not removed, and the routers only report if one of them has later enforcement settings.
 
 **Cost.** One command, and adding the standbys again.

@@ -12,7 +12,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.stream.Collectors;
 import org.hopproof.core.BadInputException;
 import org.hopproof.core.path.Asn;
 import org.hopproof.daemon.NodeConfig;
@@ -307,18 +306,17 @@ public final class StandbyCommand {
                 for (NetworkOrigin origin : imports) {
                     warnings.addAll(origin.listWarnings());
                     if (session.getView(origin.asn()).status() == StateStatus.COMMITMENT_LOST) {
-                        warnings.add("this host lacks the last policy of " + Asn.format(origin.asn())
-                                + "; start the node, and run 'hopproof policy set' with all three lists");
+                        String warning = "this host lacks the last policy of " + Asn.format(origin.asn())
+                                + "; start the node, and run 'hopproof policy set' with all three lists";
+                        warnings.add(warning);
+                        report.printProgress("warning: " + warning);
                     }
                 }
             }
             report.printReport(
                     new ImportReport(imports.size(), warnings),
                     "Imported " + imports.size() + " network(s). Start the node, check the customers with"
-                            + " 'hopproof policy show', and remove the lost host with 'hopproof standby remove'."
-                            + warnings.stream()
-                                    .map(warning -> "\nwarning: " + warning)
-                                    .collect(Collectors.joining()));
+                            + " 'hopproof policy show', and remove any lost host with 'hopproof standby remove'.");
         }
     }
 }
