@@ -71,6 +71,23 @@ class SavedLinksTest extends SimulationTestBase {
         assertThat(Files.getPosixFilePermissions(file)).isEqualTo(PosixFilePermissions.fromString("rw-------"));
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2_000})
+    void routesThatPrecedeTheRestoreGetTheSavedAnswers(int leadMillis) {
+        verifyAndSave();
+        federation.provers.values().forEach(prover -> prover.behavior = SimulatedProver.Behavior.STALLS);
+        federation.relay.isConnected = false;
+        NetworkVerifier restarted = federation.createVerifier(VERIFIER);
+        Router early = new Router(restarted.createClient("router"), 0);
+        early.session.announce(1, createSealedPath(PEERING_PATH));
+        early.session.announce(2, createPath(LEAKED_PATH));
+        federation.advanceTime(leadMillis);
+        new SavedLinks(file, federation.group, List.of(restarted)).restoreLinks();
+        federation.advanceTime(5_000);
+        assertThat(early.results.get(1L).verdict).isEqualTo(Verdict.VALID);
+        assertThat(early.results.get(2L).verdict).isEqualTo(Verdict.INVALID);
+    }
+
     @Test
     void savedTokensOfBothKindsFetchTheNewEpochsFromARelay() {
         federation.provers.get(LEAKER).issuesLookupTokens = true;

@@ -96,8 +96,8 @@ public final class LinkCodec {
     }
 
     /**
-     * Adds the links of one chunk that the cache lacks and {@code directory} lists. Returns the number of answers that are
-     * current. {@code directory} must be from a sync of this process.
+     * Adds the links of one chunk that {@code directory} lists, but replaces no current answer. Returns the number of added
+     * answers that are current. {@code directory} must be from a sync of this process.
      */
     public static int decodeLinks(byte[] bytes, int length, Directory directory, AnswerCache cache) {
         ByteBuffer chunk = ByteBuffer.wrap(bytes, 0, length);
@@ -109,11 +109,13 @@ public final class LinkCodec {
                 int otherAsn = chunk.getInt();
                 int index = directory.findIndex(asn);
                 int otherIndex = directory.findIndex(otherAsn);
-                if (index < 0 || otherIndex < 0 || cache.findEnd(asn, otherAsn) != AnswerCache.NO_END) {
+                if (index < 0 || otherIndex < 0) {
                     skipEnd(chunk);
                     skipEnd(chunk);
                 } else {
-                    int end = cache.addLink(asn, index, otherAsn, otherIndex);
+                    // A route that precedes the restore has added the link, without its answers.
+                    int end = cache.findEnd(asn, otherAsn);
+                    end = end == AnswerCache.NO_END ? cache.addLink(asn, index, otherAsn, otherIndex) : end;
                     currentCount += decodeEnd(chunk, bytes, directory, cache, end) ? 1 : 0;
                     currentCount += decodeEnd(chunk, bytes, directory, cache, end ^ 1) ? 1 : 0;
                     cache.countOutcome();
@@ -133,6 +135,10 @@ public final class LinkCodec {
 
     /** Returns whether the end's answer is current. {@code input} wraps {@code bytes}. */
     private static boolean decodeEnd(ByteBuffer input, byte[] bytes, Directory directory, AnswerCache cache, int end) {
+        if (LinkEnd.getCurrentAnswer(cache.getWord(end), directory) != Answer.NONE) {
+            skipEnd(input);
+            return false;
+        }
         int flags = input.get();
         int index = LinkEnd.getIndex(cache.getWord(end));
         Answer answer = ANSWERS[flags & ANSWER_MASK];
