@@ -216,7 +216,9 @@ public final class BundleStore implements AutoCloseable {
         changedAsns.forEach(asn -> unstoredBundles.removeIfOutdated(asn, directory));
         unstoredBundles.warnIfDue(capacity, quota.getCapacityBytes(), nowNanos);
         expiringBundles.removeOutdatedBundles(directory, InstantSource.system());
-        while (!expiries.isEmpty() && expiries.peek().deadlineNanos - nowNanos <= 0) {
+        // Without the log, a bundle that is ahead may be the current one. Each network's other bundles are still
+        // limited.
+        while (isDirectoryCurrent && !expiries.isEmpty() && expiries.peek().deadlineNanos - nowNanos <= 0) {
             Expiry expiry = expiries.remove();
             removeOthers(expiry.bundle.getHeader().getProver(), expiry::equals);
         }

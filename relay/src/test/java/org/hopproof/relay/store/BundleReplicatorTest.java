@@ -429,6 +429,23 @@ class BundleReplicatorTest {
     }
 
     @Test
+    void relayWithoutTheLogKeepsANetworksNewestBundle() {
+        addRelays(1, 1, CAPACITY_BYTES);
+        Node relay = relays.nodes.get(0);
+        Member member = relays.addMember(0);
+        waitUntilSpread(List.of(publishEpoch(member, 0, 1, 8)));
+        relay.frozenDirectory = relays.log.getDirectory();
+        for (int epoch = 2; epoch <= 8; epoch++) {
+            Bundle bundle = publishEpoch(member, 0, epoch, 8);
+            relays.advanceMillis(90_000);
+            assertThat(hasBundle(relay, bundle)).isTrue();
+        }
+        relay.frozenDirectory = null;
+        relays.advanceMillis(61_000);
+        assertThat(relay.store.findBundles(1)).extracting(Bundle::getEpoch).containsExactly(8);
+    }
+
+    @Test
     void bundleWithAnotherKeyOrAnInvalidSignatureIsNotRead() throws Exception {
         addRelays(1, 1, CAPACITY_BYTES);
         Member member = relays.addMember(0);

@@ -17,6 +17,7 @@ import java.util.function.Function;
 import java.util.function.Predicate;
 import org.hopproof.log.client.InMemoryLog;
 import org.hopproof.log.directory.Commands;
+import org.hopproof.log.directory.Directory;
 import org.hopproof.log.directory.HostRoute;
 import org.hopproof.net.Address;
 import org.hopproof.net.HostRecord;
@@ -74,8 +75,11 @@ final class SimulatedRelays implements AutoCloseable {
             replicator = new BundleReplicator(store, this, counters, ticker);
         }
 
+        /** The directory of a relay that has lost the log, or null. */
+        Directory frozenDirectory;
+
         void runTick() {
-            replicator.runTick(log.getDirectory(), true);
+            replicator.runTick(frozenDirectory == null ? log.getDirectory() : frozenDirectory, frozenDirectory == null);
             replicator.flushHeaders();
             store.takeRemovedBundles().forEach(bundle -> bundle.getBody().release());
             scheduleTask(ticker.nanoTime() + Timing.PROBE_INTERVAL_MILLIS * NANOS_PER_MILLI, this::runTick);
