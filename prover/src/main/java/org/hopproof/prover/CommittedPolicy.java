@@ -41,7 +41,13 @@ public final class CommittedPolicy implements OwnCommitment {
      *
      * @param peerClaims the claim of each peer in the order of its leaf, followed by one unused claim
      */
-    private record KeyedClaims(KeyDirectory directory, byte[] peerClaims) {}
+    private record KeyedClaims(KeyDirectory directory, NetworkKeys keys, byte[] peerClaims) {
+        /** A host learns a rotation from the directory and from the record, and a build may come between the two. */
+        @SuppressWarnings("ReferenceEquality")
+        boolean hasKeys(NetworkKeys other) {
+            return keys == other || Arrays.equals(keys.toBytes(), other.toBytes());
+        }
+    }
 
     private final int epoch;
     private final int leafCount;
@@ -197,14 +203,15 @@ public final class CommittedPolicy implements OwnCommitment {
 
     /** Derives the secret again for each subject, peer or not, whose pair of agreement keys has changed. */
     synchronized void refreshKeys(KeyDirectory newDirectory, NetworkKeys newKeys) {
-        if (newDirectory == directory) {
+        boolean hasOwnKeys = keyedClaims.hasKeys(newKeys);
+        if (newDirectory == directory && hasOwnKeys) {
             return;
         }
         KeyDirectory oldDirectory = directory;
         KeyedClaims claims = deriveClaims(newDirectory, newKeys, this);
         Int2ObjectOpenHashMap<byte[]> table = entries.clone();
         table.int2ObjectEntrySet().forEach(row -> {
-            if (!hasSameKeys(row.getIntKey(), oldDirectory, newDirectory)) {
+            if (!hasOwnKeys || !hasSameKeys(row.getIntKey(), oldDirectory, newDirectory)) {
                 row.setValue(createEntry(claims, row.getIntKey(), row.getValue(), OPENING_OFFSET));
             }
         });
@@ -262,11 +269,11 @@ public final class CommittedPolicy implements OwnCommitment {
             byte[] publicKey = keyDirectory.getAgreementKey(peer);
             byte[] secret = publicKey.length == 0
                     ? deriveDecoySecret(peer, keyDirectory)
-                    : previous == null ? null : previous.findPairSecret(index, keyDirectory);
+                    : previous == null ? null : previous.findPairSecret(index, keyDirectory, keys);
             claims.put(secret == null ? keys.computeSharedSecret(publicKey) : secret);
             claims.put(Objects.requireNonNull(tree.findPeerKey(index)));
         }
-        return new KeyedClaims(keyDirectory, claims.array());
+        return new KeyedClaims(keyDirectory, keys, claims.array());
     }
 
     private byte[] deriveDecoySecret(int subject, KeyDirectory keyDirectory) {
@@ -274,11 +281,13 @@ public final class CommittedPolicy implements OwnCommitment {
                 decoyKey, keyDirectory.getAgreementKey(policy.asn()), keyDirectory.getAgreementKey(subject));
     }
 
-    /** Returns this epoch's secret for the peer at {@code index}, if it is valid under {@code keyDirectory}. */
-    private byte @Nullable [] findPairSecret(int index, KeyDirectory keyDirectory) {
+    /** Returns this epoch's secret for the peer at {@code index}, if it is valid under {@code keyDirectory} and {@code keys}. */
+    private byte @Nullable [] findPairSecret(int index, KeyDirectory keyDirectory, NetworkKeys keys) {
         KeyedClaims claims = keyedClaims;
         int offset = Arrays.binarySearch(tree.getSpec().peerIndices(), index) * PeerClaims.CLAIM_LENGTH;
-        return offset >= 0 && hasSameKeys(keyDirectory.getAsn(index), claims.directory(), keyDirectory)
+        return offset >= 0
+                        && claims.hasKeys(keys)
+                        && hasSameKeys(keyDirectory.getAsn(index), claims.directory(), keyDirectory)
                 ? Arrays.copyOfRange(claims.peerClaims(), offset, offset + PeerClaims.SECRET_LENGTH)
                 : null;
     }
