@@ -115,7 +115,8 @@ public final class TokensCommand {
 
     @Command(
             name = "rotate",
-            description = "Draws a new token key. Export and load the tokens before the overlap ends.")
+            description =
+                    "Draws a new token key. Export and load the tokens before the overlap ends. During an overlap, another rotation needs --force or --overlap 0.")
     void rotateTokens(@Mixin TargetOptions target, @Mixin RotateOptions options, @Mixin ForceOption force)
             throws IOException {
         Duration overlap = options.overlap == null ? Budget.DEFAULT_OVERLAP : parseOverlap(options.overlap);
@@ -126,7 +127,11 @@ public final class TokensCommand {
             output.println(result);
             return;
         }
-        output.println("AS" + result.path("asn") + " has a new token key. The previous tokens "
+        output.println("AS" + result.path("asn")
+                + (result.path("is_repetition").asBoolean()
+                        ? " already has a new token key, from a recent rotation with this overlap; --force draws another."
+                        : " has a new token key.")
+                + " The previous tokens "
                 + (result.hasNonNull("overlap_end")
                         ? "work until " + result.path("overlap_end").asText()
                         : "no longer work")
