@@ -99,6 +99,9 @@ public final class AspaSource implements AutoCloseable {
     /** The Unix time at which {@link #records} must be computed again. */
     private long nextChangeSeconds = Long.MAX_VALUE;
 
+    /** The Unix time for which they were computed. A clock that is corrected may return to before it. */
+    private long publishedSeconds;
+
     /**
      * Reads a file before it returns, and a URL in the background.
      *
@@ -247,7 +250,8 @@ public final class AspaSource implements AutoCloseable {
     }
 
     private synchronized void expireRecords() {
-        if (getNowSeconds() >= nextChangeSeconds) {
+        long nowSeconds = getNowSeconds();
+        if (nowSeconds >= nextChangeSeconds || nowSeconds < publishedSeconds) {
             publishRecords();
         }
     }
@@ -255,6 +259,7 @@ public final class AspaSource implements AutoCloseable {
     private void publishRecords() {
         long nowSeconds = getNowSeconds();
         Map<Integer, int[]> providersByCustomer = Map.of();
+        publishedSeconds = nowSeconds;
         nextChangeSeconds = Long.MAX_VALUE;
         if (snapshot == null) {
             state = AspaStatus.State.MISSING;

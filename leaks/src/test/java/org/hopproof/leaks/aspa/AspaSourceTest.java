@@ -92,6 +92,8 @@ class AspaSourceTest {
             nowSeconds.addAndGet(500);
             awaitAnswer(5, 1, Answer.NONE);
             assertThat(source.getStatus()).isEqualTo(new AspaStatus(State.STALE, 0, 3600L, null));
+            nowSeconds.addAndGet(-600);
+            awaitAnswer(1, 3, Answer.PROVIDER);
         }
     }
 

@@ -16,6 +16,9 @@ public final class EnforcementChanges {
     public static final int MAX_EXEMPTION_COUNT = 10_000;
     public static final int MAX_ROUTER_MODE_COUNT = 1000;
 
+    /** So many expired exemptions stay in the record, since the writer's clock may be ahead. */
+    static final int MAX_EXPIRED_COUNT = 500;
+
     private EnforcementChanges() {}
 
     /** Sets the mode of every router, those that have a mode of their own included. */
@@ -41,12 +44,15 @@ public final class EnforcementChanges {
         return editSettings((settings, context) -> settings.setMaxUnroutedPrefixes(prefixCount));
     }
 
-    /** Replaces an exemption with the same id, and deletes those that have expired. */
+    /** Replaces an exemption with the same id, and deletes those that have expired if there are too many. */
     public static Change addExemption(ExemptionRule exemption) {
         return editSettings((settings, context) -> {
-            removeExemptions(
-                    settings,
-                    other -> other.getId().equals(exemption.getId()) || isExpired(other, context.wallMillis()));
+            removeExemptions(settings, other -> other.getId().equals(exemption.getId()));
+            Predicate<ExemptionRule> isExpired = other -> isExpired(other, context.wallMillis());
+            if (settings.getExemptionsCount() >= MAX_EXEMPTION_COUNT
+                    || settings.getExemptionsList().stream().filter(isExpired).count() >= MAX_EXPIRED_COUNT) {
+                removeExemptions(settings, isExpired);
+            }
             checkCount(settings.addExemptions(exemption).getExemptionsCount(), MAX_EXEMPTION_COUNT, "exemptions");
         });
     }

@@ -25,6 +25,7 @@ final class EpochTimer {
     private final RandomGenerator random;
     private @Nullable NetworkState state;
     private long keysSeenNanos;
+    private long epochSeenNanos;
     private @Nullable Long dueNanos;
 
     EpochTimer(Clock clock, RandomGenerator random) {
@@ -36,12 +37,16 @@ final class EpochTimer {
     void observeRecord(@Nullable NetworkState current) {
         NetworkState previous = state;
         state = current;
+        if (previous == null
+                || current == null
+                || previous.getCommitment().getEpoch()
+                        != current.getCommitment().getEpoch()) {
+            epochSeenNanos = clock.getMonotonicNanos();
+            dueNanos = null;
+        }
         Keys keys = current == null ? null : current.getKeys();
         if (previous == null || current == null || !previous.getKeys().equals(keys)) {
             keysSeenNanos = clock.getMonotonicNanos();
-            dueNanos = null;
-        } else if (previous.getCommitment().getEpoch()
-                != current.getCommitment().getEpoch()) {
             dueNanos = null;
         }
     }
@@ -54,9 +59,14 @@ final class EpochTimer {
         if (state == null) {
             return false;
         }
-        // A time twice as far away as any plan sets it comes from a clock that was ahead.
+        // A time twice as far away as any plan sets it comes from a clock that was ahead, or this clock is behind. So
+        // it is
+        // replaced only after the longest regular interval.
         long remainingMillis = state.getCommitment().getRefreshMillis() - clock.getWallMillis();
-        boolean isRefreshDue = remainingMillis <= 0 || remainingMillis > 2 * EpochPlanner.MAX_REFRESH_MILLIS;
+        boolean isRefreshDue = remainingMillis <= 0
+                || (remainingMillis > 2 * EpochPlanner.MAX_REFRESH_MILLIS
+                        && TimeUnit.NANOSECONDS.toMillis(clock.getMonotonicNanos() - epochSeenNanos)
+                                >= EpochPlanner.MAX_REFRESH_MILLIS);
         if (!isRefreshDue && !state.getKeys().getIsEpochDue()) {
             dueNanos = null;
         } else if (dueNanos == null) {

@@ -3,6 +3,7 @@ package org.hopproof.prover.state;
 import java.io.IOException;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.hopproof.core.BadInputException;
@@ -12,6 +13,7 @@ import org.hopproof.log.directory.Directory;
 import org.hopproof.log.register.CiphertextHash;
 import org.hopproof.log.register.RegisterQuery;
 import org.hopproof.log.register.RegisterRead;
+import org.hopproof.prover.state.proto.Ledger;
 import org.hopproof.prover.state.proto.NetworkState;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -163,10 +165,23 @@ final class RecordTracker {
             return;
         }
         if (cached == null || !WriteIds.includes(cached.state, logged.state)) {
-            cachedSinceNanos = writer.clock().getMonotonicNanos();
+            cachedSinceNanos = writer.clock().getMonotonicNanos()
+                    - TimeUnit.MILLISECONDS.toNanos(computeLedgerLeadMillis(logged.state.getLedger()));
             unsavedCiphertext = ciphertext;
         }
         cached = logged;
+    }
+
+    /**
+     * Returns the uptime that this host has counted and the writer of {@code ledger} has not, as a command or a new host. It
+     * is dropped if that writer has spent anything, which would otherwise be refilled early.
+     */
+    private long computeLedgerLeadMillis(Ledger ledger) {
+        if (cached == null
+                || !Set.copyOf(cached.state.getLedger().getBucketsList()).containsAll(ledger.getBucketsList())) {
+            return 0;
+        }
+        return Math.max(0, cached.state.getLedger().getClockMillis() + getElapsedMillis() - ledger.getClockMillis());
     }
 
     /** Returns the ciphertext of a record that has become the cache since the last call. */

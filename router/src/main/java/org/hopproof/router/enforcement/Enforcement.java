@@ -45,7 +45,11 @@ public final class Enforcement implements AutoCloseable {
     private record Settings(EnforcementSettings stored, boolean isSuspended) {}
 
     private record AppliedRules(
-            Settings settings, EnforcementRules rules, long firstExpiryMillis, CompletableFuture<Void> completion) {}
+            Settings settings,
+            EnforcementRules rules,
+            long createdMillis,
+            long firstExpiryMillis,
+            CompletableFuture<Void> completion) {}
 
     private final IntFunction<StateView> views;
     private final Clock clock;
@@ -73,7 +77,13 @@ public final class Enforcement implements AutoCloseable {
         CompletableFuture<Void> completion =
                 CompletableFuture.allOf(applied.completion(), router.applyRules(applied.rules()));
         appliedRules.put(
-                asn, new AppliedRules(applied.settings(), applied.rules(), applied.firstExpiryMillis(), completion));
+                asn,
+                new AppliedRules(
+                        applied.settings(),
+                        applied.rules(),
+                        applied.createdMillis(),
+                        applied.firstExpiryMillis(),
+                        completion));
     }
 
     public synchronized void removeRouter(int asn, EnforcedRouter router) {
@@ -139,9 +149,12 @@ public final class Enforcement implements AutoCloseable {
     public synchronized CompletableFuture<Void> updateRouters(int asn) {
         Settings settings = selectSettings(views.apply(asn));
         AppliedRules applied = appliedRules.get(asn);
+        long nowMillis = clock.getWallMillis();
+        // Before the time of the rules, as after a corrected clock, an exemption that they lack may be in force again.
         if (applied != null
                 && applied.settings().equals(settings)
-                && applied.firstExpiryMillis() > clock.getWallMillis()) {
+                && applied.createdMillis() <= nowMillis
+                && applied.firstExpiryMillis() > nowMillis) {
             return applied.completion();
         }
         EnforcementRules rules = createRules(settings);
@@ -151,7 +164,7 @@ public final class Enforcement implements AutoCloseable {
                 .orElse(Long.MAX_VALUE);
         CompletableFuture<Void> completion = CompletableFuture.allOf(
                 getRouters(asn).stream().map(router -> router.applyRules(rules)).toArray(CompletableFuture<?>[]::new));
-        appliedRules.put(asn, new AppliedRules(settings, rules, firstExpiryMillis, completion));
+        appliedRules.put(asn, new AppliedRules(settings, rules, nowMillis, firstExpiryMillis, completion));
         return completion;
     }
 

@@ -106,6 +106,9 @@ class EnforcementTest {
 
         wallMillis.addAndGet(3_600_000);
         waitUntil(() -> router.rules.getExemptions().isEmpty());
+
+        wallMillis.addAndGet(-1_000);
+        waitUntil(() -> router.rules.getExemptions().contains(exemption));
     }
 
     private static final class RecordingRouter implements EnforcedRouter {
