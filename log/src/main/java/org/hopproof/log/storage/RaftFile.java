@@ -92,7 +92,7 @@ public final class RaftFile implements RaftStore, Closeable {
                 digest = extendDigest(digest, record);
                 offset += Records.HEADER_LENGTH + record.length;
             }
-            isIntact = offset > 0 && !Records.isFollowedByData(file, offset);
+            isIntact = offset > 0 && UnreadableTail.isTornWrite(file, offset, snapshot.getIndex() + entries.size());
         }
         isCurrent = isIntact && marker.matchesDigest(digest, path);
     }

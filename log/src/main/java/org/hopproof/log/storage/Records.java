@@ -27,12 +27,6 @@ final class Records {
         return payload != null && computeChecksum(payload) == (int) header ? payload : null;
     }
 
-    /** Returns whether the unreadable record at {@code offset} has data after it, which a torn write cannot explain. */
-    static boolean isFollowedByData(FileChannel file, long offset) throws IOException {
-        int length = getLength(readLong(file, offset));
-        return length > 0 && offset + HEADER_LENGTH + length < file.size();
-    }
-
     private static int getLength(long header) {
         return (int) (header >> Integer.SIZE);
     }
@@ -43,7 +37,7 @@ final class Records {
         return bytes == null ? -1 : ByteBuffer.wrap(bytes).getLong();
     }
 
-    private static byte @Nullable [] readBytes(FileChannel file, long offset, int length) throws IOException {
+    static byte @Nullable [] readBytes(FileChannel file, long offset, int length) throws IOException {
         if (offset < 0 || length <= 0 || offset > file.size() - length) {
             return null;
         }

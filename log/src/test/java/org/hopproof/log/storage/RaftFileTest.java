@@ -7,8 +7,10 @@ import io.microraft.model.log.LogEntry;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Random;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -217,6 +219,60 @@ class RaftFileTest {
         Files.write(path, bytes);
         assertThat(reopenFile().isIntact()).isFalse();
         assertThat(reopenFile().getImage().entries()).hasSize(1);
+    }
+
+    @Test
+    void noFlippedBitPassesForATornWrite() throws IOException {
+        Path path = directory.resolve(RaftFile.FILE_NAME);
+        byte[] original = Files.readAllBytes(path);
+        for (int bit = 0; bit < original.length * Byte.SIZE; bit++) {
+            byte[] damaged = original.clone();
+            damaged[bit / Byte.SIZE] ^= (byte) (1 << (bit % Byte.SIZE));
+            Files.write(path, damaged);
+
+            assertThat(reopenFile().isIntact()).as("bit %d", bit).isFalse();
+        }
+    }
+
+    @Test
+    void overwrittenHeaderBeforeALaterRecordIsDamage() throws IOException {
+        Path path = directory.resolve(RaftFile.FILE_NAME);
+        int start = (int) Files.size(path);
+        appendEntry(4, 1);
+        appendEntry(5, 1);
+        byte[] bytes = Files.readAllBytes(path);
+        for (byte filler : new byte[] {0, 0x7F, -1}) {
+            Arrays.fill(bytes, start, start + 30, filler);
+            Files.write(path, bytes);
+
+            assertThat(reopenFile().isIntact()).isFalse();
+        }
+    }
+
+    @Test
+    void lastWriteWithoutItsEndOrAnySectorIsTorn() throws IOException {
+        Path path = directory.resolve(RaftFile.FILE_NAME);
+        int start = (int) Files.size(path);
+        byte[] operation = new byte[2000];
+        new Random(1).nextBytes(operation);
+        file.persistLogEntries(List.of(RaftCodec.createEntry(4, 1, operation)));
+        file.flush();
+        byte[] original = Files.readAllBytes(path);
+        List<byte[]> tornFiles = new ArrayList<>();
+        for (int length = start; length < original.length; length += length < start + 40 ? 1 : 97) {
+            tornFiles.add(Arrays.copyOf(original, length));
+        }
+        for (int sector = start / 512 * 512; sector < original.length; sector += 512) {
+            byte[] torn = original.clone();
+            Arrays.fill(torn, Math.max(start, sector), Math.min(original.length, sector + 512), (byte) 0);
+            tornFiles.add(torn);
+        }
+        for (byte[] torn : tornFiles) {
+            Files.write(path, torn);
+
+            assertThat(reopenFile().isIntact()).isTrue();
+            assertThat(reopenFile().getImage().entries()).hasSize(3);
+        }
     }
 
     @Test
