@@ -9,7 +9,7 @@ Control: none does.
 import sys
 import time
 
-from harness import OPTIMIZING_JAVA_OPTIONS, ConnectionClosed, encode_update, run_parallel, run_scenario
+from node_lab import OPTIMIZING_JAVA_OPTIONS, ConnectionClosed, encode_update, run_parallel, run_scenario
 
 TRANSIT, UPSTREAM, VERIFIER, FIRST_LISTED_ASN, FIRST_UNLISTED_ASN = 64501, 64502, 64510, 100_000, 1_000_000
 POLICIES = {TRANSIT: {"providers": [UPSTREAM]}, UPSTREAM: {"providers": [VERIFIER]}, VERIFIER: {}}

@@ -8,7 +8,7 @@ import json
 import signal
 import time
 
-from time_lab import encode_update, format_result, run_scenario, wait_until
+from node_lab import encode_update, format_result, run_scenario, wait_until
 
 NON_MEMBER, CUSTOMER, VERIFIER = 64505, 64504, 64510
 POLICIES = {CUSTOMER: {"providers": [VERIFIER]}, VERIFIER: {}}

@@ -1,7 +1,8 @@
-"""Starts a federation with the production commands, and provides HTTP and stream protocol clients."""
+"""Starts a federation with the production commands. Provides HTTP, stream, BMP and RTR clients, and a wall clock for each process."""
 import asyncio
 import collections
 import concurrent.futures
+import glob
 import http.client
 import json
 import os
@@ -250,6 +251,28 @@ class Federation:
         profile = self.get_profile(asn)
         return StreamClient(profile["stream_address"], asn, profile["credential"], version)
 
+    def fake_wall_clock(self, names):
+        """Makes the wall clock of the named processes follow `set_clock_offset`. Their monotonic clock stays real."""
+        libraries = glob.glob("/usr/lib/*/faketime/libfaketimeMT.so.1")
+        if not libraries:
+            raise SetupError("libfaketime is not installed")
+        self.set_clock_offset(0)
+        for name in names:
+            self.command_prefixes[name] = [
+                "env", f"LD_PRELOAD={libraries[0]}", f"FAKETIME_TIMESTAMP_FILE={self.directory / 'clock-offset'}",
+                "FAKETIME_CACHE_DURATION=1", "FAKETIME_DONT_FAKE_MONOTONIC=1", "FAKETIME_FORCE_MONOTONIC_FIX=0"]
+
+    def set_clock_offset(self, seconds):
+        """Takes effect within 2 s."""
+        new_file = self.directory / "clock-offset.new"
+        new_file.write_text(f"{seconds:+}\n")
+        new_file.replace(self.directory / "clock-offset")
+
+    def restart_node(self, asn):
+        self.stop_process(f"as{asn}", signal.SIGTERM)
+        self.start_process(f"as{asn}")
+        self.wait_for_node(asn)
+
 
 def parse_tokens(asn, document):
     """Returns the encoded communities by (ASN, neighbor, "import" or "export")."""
@@ -387,6 +410,73 @@ class StreamClient:
             self.mark_count += 1 if data[start + 4] else -1
         elif frame_type in (0x86, 0x88):
             raise ConnectionClosed(f"stream frame {frame_type:#x}: {data[start:end]!r}")
+
+    def withdraw_route(self, route_id):
+        self.output.append(encode_frame(5, struct.pack(">IQ", 0, route_id)))
+
+    def request_verdict(self, update):
+        self.request_count += 1
+        self.output.append(encode_frame(3, struct.pack(">II", 0, self.request_count) + update))
+        return self.request_count
+
+    def verify_update(self, update):
+        request_id = self.request_verdict(update)
+        self.wait_for_results()
+        return decode_result(self.results.pop(request_id))
+
+    def get_route(self, route_id):
+        return decode_result(self.routes[route_id])
+
+
+def encode_bgp_message(message_type, body):
+    return b"\xff" * 16 + struct.pack("!HB", 19 + len(body), message_type) + body
+
+
+def encode_bgp_open(asn, capabilities=()):
+    parameters = b"".join(bytes([2, len(value) + 2, code, len(value)]) + value
+                          for code, value in [(1, b"\0\1\0\1"), (65, struct.pack("!I", asn)), *capabilities])
+    return encode_bgp_message(1, struct.pack("!BHHIB", 4, asn, 90, asn, len(parameters)) + parameters)
+
+
+class BmpRouter:
+    """The BMP session of a router of `asn` with one customer, at the node's default port."""
+
+    def __init__(self, asn, customer):
+        self.socket = socket.create_connection(("127.0.0.1", 11019), 10)
+        address = socket.inet_aton("198.51.100.1")
+        self.peer_header = bytes(22) + address + struct.pack("!I", customer) + address + bytes(8)
+        self.send_message(4, struct.pack("!HH4sHH4s", 1, 4, b"test", 2, 4, b"edge"))
+        self.send_message(3, self.peer_header + bytes(12) + socket.inet_aton("198.51.100.2") + struct.pack("!HH", 179, 40000)
+                          + encode_bgp_open(asn, [(9, b"\0")]) + encode_bgp_open(customer))
+
+    def send_message(self, message_type, body):
+        self.socket.sendall(struct.pack("!BIB", 3, 6 + len(body), message_type) + body)
+
+    def send_routes(self, prefix_indexes, path):
+        """The prefixes are the /24s with these indexes, counted from 10.0.0.0. A `path` of None withdraws them."""
+        prefixes = b"".join(struct.pack("!I", (24 << 24) + (10 << 16) + index) for index in prefix_indexes)
+        if path is None:
+            body = struct.pack("!H", len(prefixes)) + prefixes + bytes(2)
+        else:
+            values = [b"\0", struct.pack(f"!BB{len(path)}I", 2, len(path), *path), socket.inet_aton("198.51.100.1")]
+            attributes = b"".join(struct.pack("!BBH", 0x50, code, len(value)) + value for code, value in enumerate(values, 1))
+            body = struct.pack("!HH", 0, len(attributes)) + attributes + prefixes
+        self.send_message(0, self.peer_header + encode_bgp_message(2, body))
+
+
+def fetch_rtr_records():
+    """Returns the (prefix PDU count, customer ASNs of the ASPA PDUs) that the node's RTR listener serves."""
+    prefix_count, customers = 0, set()
+    with socket.create_connection(("127.0.0.1", 7908), 10) as connection, connection.makefile("rb") as stream:
+        connection.sendall(struct.pack("!BBHI", 2, 2, 0, 8))
+        while True:
+            pdu_type, length = struct.unpack("!xBxxI", stream.read(8))
+            body = stream.read(length - 8)
+            if pdu_type == 7:
+                return prefix_count, customers
+            prefix_count += pdu_type in (4, 6)
+            if pdu_type == 11:
+                customers.add(int.from_bytes(body[:4], "big"))
 
 
 def run_scenario(scenario):

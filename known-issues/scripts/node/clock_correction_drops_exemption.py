@@ -7,7 +7,7 @@ holds local time, and the clock is corrected once the node is ready. Control: th
 import signal
 import time
 
-from time_lab import BmpRouter, SetupError, fetch_rtr_records, run_scenario, wait_until
+from node_lab import BmpRouter, SetupError, fetch_rtr_records, run_scenario, wait_until
 
 ORIGIN, OTHER_PROVIDER, CUSTOMER, VERIFIER = 64500, 64503, 64504, 64510
 POLICIES = {ORIGIN: {"providers": [OTHER_PROVIDER]}, CUSTOMER: {"providers": [VERIFIER]}, VERIFIER: {}}

@@ -10,7 +10,7 @@ import random
 import sys
 import time
 
-from harness import OPTIMIZING_JAVA_OPTIONS, ConnectionClosed, encode_update, run_scenario
+from node_lab import OPTIMIZING_JAVA_OPTIONS, ConnectionClosed, encode_update, run_scenario
 
 UPSTREAM, LEAKER, VERIFIER, UNLISTED_ASN, LISTED_ASNS = 64501, 64502, 64510, 999_999, range(100_000, 130_000)
 POLICIES = {UPSTREAM: {}, LEAKER: {"providers": [UPSTREAM, VERIFIER]}, VERIFIER: {}}

@@ -7,7 +7,7 @@ routes until the node closes its session. Control: no leak precedes the restart.
 import struct
 import time
 
-from time_lab import BmpRouter, SetupError, run_scenario, wait_until
+from node_lab import BmpRouter, SetupError, run_scenario, wait_until
 
 ORIGIN, OTHER_PROVIDER, CUSTOMER, VERIFIER, FIRST_ASN = 64500, 64503, 64504, 64510, 100_000
 POLICIES = {ORIGIN: {"providers": [OTHER_PROVIDER]}, CUSTOMER: {"providers": [VERIFIER]}, VERIFIER: {}}

@@ -8,7 +8,7 @@ A node that denies a session, or refuses a route as not watched, keeps the promi
 """
 import time
 
-from harness import OPTIMIZING_JAVA_OPTIONS, ConnectionClosed, encode_update, run_scenario
+from node_lab import OPTIMIZING_JAVA_OPTIONS, ConnectionClosed, encode_update, run_scenario
 
 NEIGHBOR, VERIFIER, FIRST_ORIGIN = 64502, 64510, 1_000_000
 POLICIES = {NEIGHBOR: {"providers": [VERIFIER]}, VERIFIER: {}}

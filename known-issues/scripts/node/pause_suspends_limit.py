@@ -8,7 +8,7 @@ and a run of a few milliseconds before it make that likely. Control: no pause.
 import signal
 import time
 
-from time_lab import BmpRouter, fetch_rtr_records, run_scenario, wait_until
+from node_lab import BmpRouter, fetch_rtr_records, run_scenario, wait_until
 
 ORIGIN, OTHER_PROVIDER, CUSTOMER, VERIFIER = 64500, 64503, 64504, 64510
 POLICIES = {ORIGIN: {"providers": [OTHER_PROVIDER]}, CUSTOMER: {"providers": [VERIFIER]}, VERIFIER: {}}
