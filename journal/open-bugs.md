@@ -9,29 +9,6 @@ After a fix, delete the bug's script, its lines in `cases.txt`, its row in the R
 
 ## The core
 
-### Routes that arrive before the first sync discard their saved answers
-
-- **Script:** `history/early_routes_discard_saved_answers.py [--observer] [--routes N] [--control]`, 100 s.
-- **Kind:** broken promise, lost data. **Promise:** recovery.md: after a restart a host "decides its known paths even while every relay and every other host is down".
-- **Trigger:** a host restarts with a `links.bin` of 2 MB (a full table has 8 MB). Its router reconnects and announces its table before the first sync, which the script delays by refusing the connections to the replicas. The relay and the prover are down.
-- **Expected:** 2,000 known paths are `valid`. **Got:** 214 and 265 of them are still `unknown` 35 s later. The host logs "restored 1786 answers", without a warning.
-- **Repeated:** 2 of 2, on a busy machine. With a file of 0.6 MB and no delay of the sync: 0 of 2. **Control** (the router connects after the sync): all 2,000 are restored and `valid`.
-- **Cause:** `CacheSaver` restores the links on its own thread after the first sync, and the same sync lets the event loops evaluate. An evaluation adds an empty link (`AnswerFetcher.findOrAddEnd`), and `LinkCodec.decodeLinks` skips each link that the cache already has.
-  By reading, the skipped link also loses its answer, lookup and link tokens, and the next save makes that permanent. A route without tokens then needs the prover's budget again.
-
-### `rotate keys` beside a policy change breaks the network's live peerings until the host restarts
-
-- **Script:** `history/rotation_during_change_breaks_peerings.py [--no-faults] [--control]`, 150 s. It needs a loop device and `fsfreeze`.
-- **Kind:** wrong answer. **Promise:** a peering that both ends list is confirmed with a token; recovery.md: peerings may be Unknown only until the epoch 10 s after the rotation.
-- **Trigger:** a host learns of `rotate keys` while it builds the tree of a change. The network does not seal. No fault is needed.
-- **Expected:** a route over its peering, with both ends' link tokens, is `valid`. **Got:** `unknown (peering_unconfirmed)` 45 s later, and still 35 s after a further epoch. The host stays `ready`. Its restart repairs it.
-  A verifier that had opened the peer's claim notices it only after the peer's next epoch.
-- **Repeated:** 2 of 2, at the first rotation, with a pause and one slow disk write, which align the race. With `--no-faults`, at the 27th rotation, so a pass of that variant proves nothing.
-  **Control** (the same pause and slow write, without the concurrent change): `valid` after 5 of 5 rotations.
-- **Cause (by reading):** `ViewDispatcher.beginViews` publishes the new `KeyDirectory`, and only `applyView` sets the new keys; `StateDriver.handleSync` saves the record to disk between the two.
-  A build that ends in that window calls `NetworkTrees.update`, so `CommittedPolicy.refreshKeys` derives the pair secrets from the old private key and files them under the new directory.
-  `refreshKeys` then finds nothing to do, and each later epoch copies them (`findPairSecret`). A `LazyTree` also combines the keys of its creation with the directory of its build.
-
 ### After `guess_limit` is raised from 0 in `node.toml`, the commands of a stopped node fail
 
 - **Script:** `history/stopped_node_command_needs_relay.py [--control]`, 80 s.
@@ -40,15 +17,6 @@ After a fix, delete the bug's script, its lines in `cases.txt`, its row in the R
 - **Expected:** success. **Got:** `rotate credential`, `rotate keys`, `recovery-key create` and `standby add` exit with 1 and "the change needs a new sealed epoch; nothing has changed", also when repeated. The message names neither the setting nor a remedy.
 - **Repeated:** 2 of 2. **Control** (no edit): all five commands succeed.
 - **Cause:** `RecordSession.openAsHost` writes the file's limits with the command (`WriteDraft.addOwnEntry`). They switch on lookup tokens, which needs an epoch whose bundle must reach a relay, and a command has none (`ViewCollector.publishBundle`). These commands are not forced.
-
-### A host whose clock is ahead deletes other exemptions that have not expired
-
-- **Script:** `history/clock_ahead_deletes_exemption.py [--control]`, 50 s. It needs libfaketime.
-- **Kind:** lost data. **Promise:** no change is lost, and an exemption lasts until it expires.
-- **Trigger:** an exemption is added for an hour. A standby's clock is two hours ahead while it adds another, and is then corrected.
-- **Expected:** both are listed. **Got:** the first is gone from the record, also at the host whose clock was always right.
-- **Repeated:** 2 of 2. **Control** (the right clock): both stay.
-- **Cause:** `EnforcementChanges.addExemption` deletes the shared exemptions that have expired on the writer's wall clock.
 
 ### A step back of the clock makes a host accept retired link tokens again
 
@@ -71,20 +39,6 @@ After a fix, delete the bug's script, its lines in `cases.txt`, its row in the R
 
 ## The connectors
 
-### BIRD 3 keeps denying valid routes after a repair, or keeps using a leak
-
-- **Script:** `filters/bird3_keeps_withdrawn_fact.py [--second-leak --count 800000]`, 120 s.
-- Wrong answer; a filter denies a path only if current facts prove its leak, and reflects a change within 30 s. Plain use, without a fault.
-- Trigger: the facts change over RTR while BIRD 3.1.8 still checks its table against the previous change.
-  An origin of 200,000 prefixes drops its provider and lists it again at once. With `--second-leak`, two leaks over different hops arrive 0.3 s apart on a session with 800,000 routes.
-- Expected: the routes follow the last facts. Got: 20,483 and 19,137 valid routes are denied 60 s after the repair, and the count does not fall.
-  The node has no leak, no pattern and **no warning**, and BIRD's own fact table is empty. With `--second-leak`, the second leak stays in use (`status` warns).
-  `birdc reload filters in SESSION` corrects both.
-- Repeated 2 of 2 times for each variant. The controls wait 15 s between the changes. BIRD 2 with a generated filter passes (`--kind bird`).
-- Cause: BIRD does not check again the routes that its running pass has already visited. Probably an ASPA change requests a reimport without a feeding request, which
-  `rt_export_refeed_feeder` drops; that is inferred from other BIRD 3 sources, not from 3.1.8's. `RtrSession.sendPending` notifies each change once and at once, and `bird-rtr.conf` settles for only 100 ms.
-  `RouterInspection` looks only at listed leaks, so a route that has the tag `7909:13` without a leak goes unnoticed.
-
 ### With two routers, the limit keeps a large leak in use although every prefix has a valid route
 
 - **Script:** `filters/limit_ignores_other_router.py [--same-router] [--kind bird3] [--trigger outage] [--count 200000]`, 130 s.
@@ -96,15 +50,6 @@ After a fix, delete the bug's script, its lines in `cases.txt`, its row in the R
   It is a race: 30,000 prefixes after an outage or a restart, and a newly arriving leak of 30,000 or 100,000, were rejected. The control has no iBGP session.
 - Cause: `CandidateInspector` and `PeerInspector.hasOtherRoute` search only one router's table. iBGP sends only the best route, so while the leak is best, one router sees nothing else.
   `NetworkFilter.pollInspections` releases that router's prefixes for the whole network, which keeps the leak best. Rejections over BGP ask `NetworkRouters`; filters do not.
-
-### A full-table leak switches off OpenBGPD's whole filter
-
-- **Script:** `filters/openbgpd_full_table_leak.py`, 170 s.
-- Wrong answer; a filter removes the whole leak, and the watcher empties it only without a host. Plain use, without a fault.
-- Trigger: a customer leaks 1,200,000 prefixes, a fifth of them IPv6. A default route keeps the limit from applying. The threshold is about 1,050,000 such prefixes, over all leaks.
-- Expected: they are denied. Got: the watcher warns that "no host responds" and loads the empty filter. All 1,200,000 go to the provider, and an unrelated leak that was denied is used again.
-- Repeated 2 of 2 times. The control leaks 200,000. Some of those stayed in use, probably by a [missed reload](bug-openbgpd-misses-last-reload.md), so the script judges by the unrelated leak.
-- Cause: `FilterEndpoint.Report.configuration` is one JSON string, and `ApiClient.send` keeps Jackson's limit of 20,000,000 characters. `FilterWatcher.runStep` takes that error for an outage.
 
 ### While the index of leaks is full, import filters deny no new leak
 

@@ -2,7 +2,6 @@
 import asyncio
 import collections
 import concurrent.futures
-import glob
 import http.client
 import json
 import os
@@ -251,23 +250,6 @@ class Federation:
         profile = self.get_profile(asn)
         return StreamClient(profile["stream_address"], asn, profile["credential"], version)
 
-    def fake_wall_clock(self, names):
-        """Makes the wall clock of the named processes follow `set_clock_offset`. Their monotonic clock stays real."""
-        libraries = glob.glob("/usr/lib/*/faketime/libfaketimeMT.so.1")
-        if not libraries:
-            raise SetupError("libfaketime is not installed")
-        self.set_clock_offset(0)
-        for name in names:
-            self.command_prefixes[name] = [
-                "env", f"LD_PRELOAD={libraries[0]}", f"FAKETIME_TIMESTAMP_FILE={self.directory / 'clock-offset'}",
-                "FAKETIME_CACHE_DURATION=1", "FAKETIME_DONT_FAKE_MONOTONIC=1", "FAKETIME_FORCE_MONOTONIC_FIX=0"]
-
-    def set_clock_offset(self, seconds):
-        """Takes effect within 2 s."""
-        new_file = self.directory / "clock-offset.new"
-        new_file.write_text(f"{seconds:+}\n")
-        new_file.replace(self.directory / "clock-offset")
-
     def restart_node(self, asn):
         self.stop_process(f"as{asn}", signal.SIGTERM)
         self.start_process(f"as{asn}")
@@ -414,16 +396,6 @@ class StreamClient:
     def withdraw_route(self, route_id):
         self.output.append(encode_frame(5, struct.pack(">IQ", 0, route_id)))
 
-    def request_verdict(self, update):
-        self.request_count += 1
-        self.output.append(encode_frame(3, struct.pack(">II", 0, self.request_count) + update))
-        return self.request_count
-
-    def verify_update(self, update):
-        request_id = self.request_verdict(update)
-        self.wait_for_results()
-        return decode_result(self.results.pop(request_id))
-
     def get_route(self, route_id):
         return decode_result(self.routes[route_id])
 
@@ -462,21 +434,6 @@ class BmpRouter:
             attributes = b"".join(struct.pack("!BBH", 0x50, code, len(value)) + value for code, value in enumerate(values, 1))
             body = struct.pack("!HH", 0, len(attributes)) + attributes + prefixes
         self.send_message(0, self.peer_header + encode_bgp_message(2, body))
-
-
-def fetch_rtr_records():
-    """Returns the (prefix PDU count, customer ASNs of the ASPA PDUs) that the node's RTR listener serves."""
-    prefix_count, customers = 0, set()
-    with socket.create_connection(("127.0.0.1", 7908), 10) as connection, connection.makefile("rb") as stream:
-        connection.sendall(struct.pack("!BBHI", 2, 2, 0, 8))
-        while True:
-            pdu_type, length = struct.unpack("!xBxxI", stream.read(8))
-            body = stream.read(length - 8)
-            if pdu_type == 7:
-                return prefix_count, customers
-            prefix_count += pdu_type in (4, 6)
-            if pdu_type == 11:
-                customers.add(int.from_bytes(body[:4], "big"))
 
 
 def run_scenario(scenario):

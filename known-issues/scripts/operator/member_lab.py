@@ -25,16 +25,11 @@ CURRENT_ROUTERS = os.environ.get("CURRENT_ROUTERS", "/opt/hopproof/test-routers"
 ENVIRONMENT = dict(os.environ,
                    HOPPROOF_JAVA_OPTIONS="-XX:TieredStopAtLevel=1 -XX:-UsePerfData -XX:ActiveProcessorCount=2 -Xmx384m")
 IS_CONTROL = "--control" in sys.argv
-START_SECONDS = time.monotonic()
 ROLE_NUMBERS = {"provider": 0, "route_server": 1, "customer": 3, "peer": 4}
 
 
 class SetupError(Exception):
     pass
-
-
-def print_progress(*values):
-    print(f"[{time.monotonic() - START_SECONDS:6.1f}]", *values, flush=True)
 
 
 def run_command(*arguments, check=True):
