@@ -1,7 +1,7 @@
 # Open bugs that models found in 0.6.0
 
 Three models that wrote none of the product tested commit 09f103b8: the core, the connectors and the operator's tools. Each script showed its bug in at least two runs, and passed with `--control`, which omits the trigger.
-No fix has been attempted for those below. The README lists all open bugs; the docstrings of the other scripts describe theirs.
+Those that are fixed have their own files; the rest follow. The README lists all open bugs; the docstrings of the other scripts describe theirs.
 
 Run a script from the root of a built checkout, as root: `python3 known-issues/scripts/SCRIPT`. It exits with 1 if the bug shows, and with 2 if its set-up fails.
 A "shared host" has several networks, which `backup --as` and `restore --move` have put there. "By reading" and "by the code" mark what was not run.
@@ -81,14 +81,6 @@ After a fix, delete the bug's script, its lines in `cases.txt`, its row in the R
 - Cause: `MessageHandler.prepareRoute` treats an internal route with an empty path as a withdrawal, so `PeerInspector.hasOtherRoute` cannot find it.
 
 ## The operator's tools
-
-### `log resume` loses acknowledged changes if a record's length in `raft.wal` is damaged
-
-- **Script:** `record/resume_trusts_damaged_wal.py`
-- Lost data. log.md and the command's own output: nothing is lost unless a disk is an old copy or dropped synced writes.
-- Trigger: one of three replicas is down during two changes. After a power failure a second stays away, and the third has one flipped bit in a length in the middle of `raft.wal`. The member's `data/` is lost; with it, the host would write its record back.
-- Expected: a refusal, as for a flipped bit in the checksum (the control). Got: exit status 0, and the customers are `[64510]`, not `[64510, 64511, 64512]`. The absent replica returns and drops its copy. No `raft.wal.corrupt` keeps the intact later records.
-- Cause: `Records.isFollowedByData` trusts the length, which no checksum covers. A length of 0, a negative one or one past the end counts as a torn write, so `RaftFile.isIntact` is true.
 
 ### `restore --move` of a shared host takes back a network that has left it, and evicts its host
 
@@ -217,7 +209,6 @@ Routes crossed members, listed non-members and unlisted ASNs. It checked each re
 
 From the code.
 
-- Routes before the first sync, with a spent budget: routes without tokens should stay `budget_exceeded` also after the prover returns.
 - A running node with a `guess_limit` raised from 0 and no relay should fail every change, also a block or `report-only`, since each write then needs the epoch.
 - A host that restarts with a stricter `[budget]`, and reaches only relays, should answer under the laxer limits of its record.
 - `move`, and `standby remove` of the strictest host, loosen the network's limits without a warning.
@@ -254,5 +245,9 @@ From the code.
 - `restore --input` of one network on a shared host advises `hopproof move`, which drops the standbys of all the others.
 - `move` on a shared host skips a revoked network and deletes the only host key that its record lists.
 - A backup right after `move` has no usable cached record, since the cache is encrypted for the replaced key.
-- A damaged record length without `log resume`: the damaged disk does not count as lost in `RecoveryRule.decideSafely`.
 - Not run: the loss of unsynced writes (`log export` does not sync its file), the relays' commands, and the upgrade from 0.4.0.
+
+## A revoked host stays `starting`
+
+A model saw it in 2 of 2 runs while it fixed the readmission, with one replica and a relay. It has no script. A revoked host that has rotated its keys restarts into `starting` ("the log is unavailable") instead of `access_denied`, and is ready after the admission.
+By reading, `ReplicaCaller.Request.handleFailure` ends a call without `isRetried` after one failure for each replica, before each signer is denied.

@@ -387,9 +387,6 @@ class Federation:
         return run_command("log", "force-recovery", "--config", replica.config, "--key",
                            self.file.with_name("federation.key"), "--accept-data-loss", **options)
 
-    def read_replica_states(self):
-        return run_command("log", "status", "--federation", self.file, check=False).output
-
     def delete_markers(self):
         """Makes each replica's next start count as one after a reboot."""
         for file in self.directory.glob("log*/replica.json"):
