@@ -194,6 +194,12 @@ class VerifyCommandTest {
     }
 
     @Test
+    void tableDumpThatNamesNoExternalPeerIsACollectors() throws IOException {
+        CommandOutput output = runVerify("--input", writeTableDump(5, 0));
+        assertThat(output.err()).contains("1 routes were read as a collector's");
+    }
+
+    @Test
     void auditDoesNotConfirmALeakThatOnlyPublicRecordsProve() throws IOException {
         String evidence = """
                 {"version": 2, "verdict": "unknown", "reason": "no_commitment", "ramp_check": "invalid", \
