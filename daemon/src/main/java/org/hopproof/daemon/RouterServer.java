@@ -37,6 +37,7 @@ import org.hopproof.router.session.RouterListener;
 import org.hopproof.router.session.RouterMemory;
 import org.hopproof.router.session.RouterSockets;
 import org.hopproof.router.session.RouterStatus;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 
 /** A host's BGP, BMP and RTR listeners, with the threads that run their sessions. Thread-safe. */
@@ -51,6 +52,7 @@ public final class RouterServer implements AutoCloseable {
     private final Map<Long, BgpSpeaker> speakersByAsn = new ConcurrentHashMap<>();
     private final Host host;
     private final Logger log;
+    private volatile @Nullable SubnetRouterFile subnetRouterFile;
 
     public RouterServer(Host host, Logger log) {
         this.host = host;
@@ -113,6 +115,17 @@ public final class RouterServer implements AutoCloseable {
                 listen((RtrSettings) table, filters);
             }
         }
+        if (subnetRouterFile == null) {
+            subnetRouterFile =
+                    SubnetRouterFile.open(config.resolveFiles().dataDirectory(), this::listRouterListeners, log);
+        }
+    }
+
+    private List<RouterListener> listRouterListeners() {
+        return listeners.stream()
+                .filter(RouterListener.class::isInstance)
+                .map(RouterListener.class::cast)
+                .toList();
     }
 
     /** Tries each address first, so that a mistake in one ends no session. A port that is in use here cannot be tried. */
@@ -194,6 +207,11 @@ public final class RouterServer implements AutoCloseable {
 
     @Override
     public void close() {
+        SubnetRouterFile routerFile = subnetRouterFile;
+        subnetRouterFile = null;
+        if (routerFile != null) {
+            routerFile.close();
+        }
         listeners.forEach(ReloadableListener::close);
         transport.close();
     }

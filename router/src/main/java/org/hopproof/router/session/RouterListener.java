@@ -127,6 +127,29 @@ public final class RouterListener implements ReloadableListener {
         }
     }
 
+    /** Returns the known routers that only a subnet of {@code routers} lists. */
+    public List<InetAddress> listSubnetRouters() {
+        Set<InetAddress> singleAddresses =
+                RouterAddresses.parse(settings.routers()).getSingleAddresses();
+        return listRouters().stream()
+                .map(ConfiguredRouter::getAddress)
+                .filter(address -> !singleAddresses.contains(address))
+                .toList();
+    }
+
+    /** Makes those of {@code knownAddresses} known that {@code routers} covers, as if they had connected. */
+    public void addKnownRouters(List<InetAddress> knownAddresses) {
+        RouterAddresses addresses = RouterAddresses.parse(settings.routers());
+        synchronized (routers) {
+            knownAddresses.stream().filter(addresses::contains).forEach(this::findOrAddRouter);
+        }
+    }
+
+    /** Returns {@code BGP} or {@code BMP}. */
+    public String getProtocolName() {
+        return protocolName;
+    }
+
     /** Returns the bound addresses. */
     public List<Address> getAddresses() {
         return sockets.getAddresses();
