@@ -6,6 +6,7 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
 import java.util.function.IntFunction;
 import java.util.function.LongPredicate;
 import org.hopproof.core.path.Update;
@@ -21,8 +22,10 @@ import org.jspecify.annotations.Nullable;
 final class ChangeQueue {
     private static final int CHUNK_BYTES = 1 << 16;
 
-    /** A queued route and the reference to its client's name, without its path. */
-    private static final int BYTES_PER_ROUTE = 48;
+    private static final int BYTES_PER_CHANGE = 21;
+
+    /** The prefix of a queued route and the reference to its client's name. */
+    private static final int BYTES_PER_ROUTE = 32;
 
     private enum Type {
         LEAK,
@@ -58,13 +61,24 @@ final class ChangeQueue {
         this.hasCapacity = hasCapacity;
     }
 
-    /** Returns the memory of the queued routes. */
+    /** Returns the memory of the queued changes. */
     long getQueuedBytes() {
         return queuedBytes.get();
     }
 
-    WatchedTable.Listener createListener(int asn) {
+    /** While {@code acceptsLeak} is false, the verifier keeps new leaks to itself, and only counts them in {@code omittedCount}. */
+    WatchedTable.Listener createListener(int asn, BooleanSupplier acceptsLeak, AtomicLong omittedCount) {
         return new WatchedTable.Listener() {
+            @Override
+            public boolean acceptsLeak() {
+                return acceptsLeak.getAsBoolean();
+            }
+
+            @Override
+            public void onOmittedLeaks(int difference) {
+                omittedCount.addAndGet(difference);
+            }
+
             @Override
             public void onLeakStart(RouteReport leak) {
                 if (hasCapacity.test(getQueuedBytes())) {
@@ -124,6 +138,7 @@ final class ChangeQueue {
                 .writeInt(asn)
                 .writeLong(sessionId)
                 .writeLong(routeId);
+        queuedBytes.addAndGet(BYTES_PER_CHANGE);
         return chunk;
     }
 
@@ -169,6 +184,7 @@ final class ChangeQueue {
         int asn = input.readInt();
         long sessionId = input.readLong();
         long routeId = input.readLong();
+        queuedBytes.addAndGet(-BYTES_PER_CHANGE);
         LeakIndex index = indexesByAsn.apply(asn);
         switch (type) {
             case OMITTED_LEAK -> index.addOmittedLeak(sessionId, routeId);

@@ -15,6 +15,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.hopproof.core.path.Asn;
 import org.hopproof.core.path.Update;
@@ -58,29 +59,33 @@ final class EvidenceArchive implements AutoCloseable {
     }
 
     /** The ids start again with a new history, so the name also has the start. */
-    private Path getFile(long id, Instant start) {
+    Path getFile(long id, Instant start) {
         return directory.resolve("incident-" + id + "-" + start.toEpochMilli() + ".jsonl");
     }
 
-    void saveEvidence(Node node, IncidentReport incident) {
+    void saveEvidence(Node node, Incident incident) {
         if (waitingPermits.tryAcquire()) {
-            executor.execute(() -> runAttempt(node, incident, 1));
+            incident.mayHaveEvidence = true;
+            Supplier<IncidentStore.Entry> snapshot = incident.createSnapshot();
+            executor.execute(() -> runAttempt(node, incident.id, snapshot, 1));
         }
     }
 
-    private void runAttempt(Node node, IncidentReport incident, int attemptNumber) {
+    private void runAttempt(Node node, long id, Supplier<IncidentStore.Entry> snapshot, int attemptNumber) {
         try {
             Thread.sleep(PAUSE_MILLIS);
-            if (!trySave(node, incident) && attemptNumber < MAX_ATTEMPT_COUNT) {
+            if (!trySave(node, snapshot.get().report()) && attemptNumber < MAX_ATTEMPT_COUNT) {
                 executor.schedule(
-                        () -> runAttempt(node, incident, attemptNumber + 1), RETRY_DELAY_MILLIS, TimeUnit.MILLISECONDS);
+                        () -> runAttempt(node, id, snapshot, attemptNumber + 1),
+                        RETRY_DELAY_MILLIS,
+                        TimeUnit.MILLISECONDS);
                 return;
             }
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
         } catch (IOException | ExecutionException | RuntimeException e) {
             if (!executor.isShutdown()) {
-                LOG.warn("Cannot save the evidence of incident {}: {}", incident.id(), e.toString());
+                LOG.warn("Cannot save the evidence of incident {}: {}", id, e.toString());
             }
         }
         waitingPermits.release();
@@ -128,14 +133,6 @@ final class EvidenceArchive implements AutoCloseable {
             return Files.readAllBytes(getFile(incident.id(), Instant.parse(incident.start())));
         } catch (NoSuchFileException e) {
             return null;
-        }
-    }
-
-    void deleteEvidence(Incident incident) {
-        try {
-            Files.deleteIfExists(getFile(incident.id, incident.getStart()));
-        } catch (IOException e) {
-            LOG.warn("Cannot delete the evidence of incident {}: {}", incident.id, e.toString());
         }
     }
 

@@ -3,13 +3,14 @@ package org.hopproof.leaks;
 import it.unimi.dsi.fastutil.ints.IntLinkedOpenCustomHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.time.Instant;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import org.hopproof.core.crypto.SecretHash;
 import org.hopproof.core.path.Asn;
 import org.hopproof.core.path.Update;
-import org.hopproof.formats.text.JsonValues;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,6 +20,11 @@ import org.jspecify.annotations.Nullable;
  */
 final class Incident {
     private static final int MAX_NEIGHBOR_COUNT = 64;
+
+    /** The objects of an incident, and its entries in the tables and queues, without its example and its routes. */
+    private static final int FIXED_BYTES = 1024;
+
+    private static final int BYTES_PER_NEIGHBOR = 32;
 
     /** Identifies an incident that is not closed. */
     record Link(int verifier, int leaker, int receiver) {
@@ -42,14 +48,18 @@ final class Incident {
     long closeNanos;
 
     boolean isClosed;
+
+    /** It has left the history. */
+    boolean isEvicted;
+
+    boolean mayHaveEvidence;
     boolean isStartNotificationDue;
     boolean isEndNotificationDue;
 
     private final Instant start;
     private final IntSet neighbors = new IntLinkedOpenCustomHashSet(2, SecretHash.INT_STRATEGY);
-    /** Evaluated for each report, since a mass reset starts thousands of incidents at once. */
-    private Supplier<IncidentReport.Example> example;
-
+    private final AtomicLong usedBytes;
+    private IncidentExample example;
     private Prefix examplePrefix;
     private @Nullable Instant end;
     private boolean isExampleOutdated;
@@ -57,17 +67,28 @@ final class Incident {
     private int prefixCount;
     private int peakPrefixCount;
 
-    Incident(long id, Link link, LeakedPath path, Prefix prefix, RouteRecords records, long nowMillis) {
+    /** The incident keeps its memory in {@code usedBytes} up to date until {@link #evict}. */
+    Incident(
+            long id,
+            Link link,
+            LeakedPath path,
+            Prefix prefix,
+            RouteRecords records,
+            AtomicLong usedBytes,
+            long nowMillis) {
+        this.usedBytes = usedBytes;
         routes = new SortedRoutes(records);
         this.id = id;
         this.link = link;
         start = Instant.ofEpochMilli(nowMillis);
-        example = () -> createExample(path, prefix);
+        example = IncidentExample.ofRoute(path, prefix);
         examplePrefix = prefix;
+        usedBytes.addAndGet(estimateBytes());
     }
 
     /** Restores a stored incident. One that was open has lost all its clients. */
-    Incident(IncidentStore.Entry entry, RouteRecords records, long nowNanos) {
+    Incident(IncidentStore.Entry entry, RouteRecords records, AtomicLong usedBytes, long nowNanos) {
+        this.usedBytes = usedBytes;
         routes = new SortedRoutes(records);
         IncidentReport report = entry.report();
         id = report.id();
@@ -82,22 +103,24 @@ final class Incident {
         notifiedState = Objects.requireNonNullElse(entry.notifiedState(), IncidentState.LEAKING);
         peakPrefixCount = report.peakPrefixCount();
         report.neighbors().forEach(neighbor -> neighbors.add(neighbor.intValue()));
-        example = report::example;
+        example = IncidentExample.ofStored(report.example());
         String prefixText = report.example().route().path("prefix").textValue();
         examplePrefix = prefixText == null ? Prefix.of(new Update()) : Prefix.parse(prefixText);
         isClosed = entry.isClosed();
         isStartNotificationDue = entry.isStartNotificationDue();
         isEndNotificationDue = entry.isEndNotificationDue();
+        mayHaveEvidence = true;
+        usedBytes.addAndGet(estimateBytes());
     }
 
-    private static IncidentReport.Example createExample(LeakedPath leakedPath, Prefix prefix) {
-        DecodedPath path = leakedPath.decode();
-        return new IncidentReport.Example(
-                JsonValues.buildObject(generator -> path.writeRouteFields(generator, prefix)),
-                path.describeLeak(),
-                path.isLeakerCertain(),
-                path.findPossiblyIncompletePolicies(),
-                path.createEvidence());
+    private int estimateBytes() {
+        return FIXED_BYTES + BYTES_PER_NEIGHBOR * neighbors.size() + example.estimateBytes();
+    }
+
+    /** The incident must be closed. */
+    void evict() {
+        isEvicted = true;
+        usedBytes.addAndGet(-estimateBytes());
     }
 
     Instant getStart() {
@@ -138,8 +161,8 @@ final class Incident {
         if (routes.addRoute(route.key(), index)) {
             peakPrefixCount = Math.max(peakPrefixCount, ++prefixCount);
         }
-        if (neighbors.size() < MAX_NEIGHBOR_COUNT) {
-            neighbors.add(route.path().getNeighbor());
+        if (neighbors.size() < MAX_NEIGHBOR_COUNT && neighbors.add(route.path().getNeighbor())) {
+            usedBytes.addAndGet(BYTES_PER_NEIGHBOR);
         }
         isExampleOutdated = true;
     }
@@ -187,37 +210,81 @@ final class Incident {
         return records.getRoute(bestIndex[0]);
     }
 
-    /** The example of an incident with listed routes is one of them. */
     IncidentReport createReport() {
-        if (hasRoutes() && isExampleOutdated) {
-            LeakedRoute best = selectExampleRoute();
-            examplePrefix = best.key().prefix();
-            example = () -> createExample(best.path(), best.key().prefix());
-            isExampleOutdated = false;
-        }
-        return new IncidentReport(
-                id,
-                Asn.toLong(link.verifier()),
-                Asn.toLong(link.leaker()),
-                Asn.toLong(link.receiver()),
-                start.toString(),
-                end == null ? null : end.toString(),
-                getState(),
-                heldRouteCount > 0,
-                prefixCount,
-                peakPrefixCount,
-                routes.getSize(),
-                neighbors.intStream().mapToObj(Asn::toLong).toList(),
-                example.get());
+        return createSnapshot().get().report();
     }
 
-    IncidentStore.Entry createEntry() {
-        return new IncidentStore.Entry(
-                createReport(),
-                isClosed,
-                isStartNotificationDue,
-                isEndNotificationDue,
-                notifiedState,
-                clients.listKeys());
+    /**
+     * Returns the present state, which any thread may then evaluate. That defers the decoding of the example, which is one of the
+     * listed routes if there are any.
+     */
+    Supplier<IncidentStore.Entry> createSnapshot() {
+        if (hasRoutes() && isExampleOutdated) {
+            LeakedRoute best = selectExampleRoute();
+            int oldBytes = example.estimateBytes();
+            examplePrefix = best.key().prefix();
+            example = IncidentExample.ofRoute(best.path(), examplePrefix);
+            usedBytes.addAndGet(example.estimateBytes() - oldBytes);
+            isExampleOutdated = false;
+        }
+        return new Snapshot(this);
+    }
+
+    private static final class Snapshot implements Supplier<IncidentStore.Entry> {
+        private final long id;
+        private final Link link;
+        private final Instant start;
+        private final @Nullable Instant end;
+        private final IncidentState state;
+        private final boolean isHeld;
+        private final int prefixCount;
+        private final int peakPrefixCount;
+        private final int routeCount;
+        private final int[] neighbors;
+        private final IncidentExample example;
+        private final boolean isClosed;
+        private final boolean isStartNotificationDue;
+        private final boolean isEndNotificationDue;
+        private final IncidentState notifiedState;
+        private final List<String> clientKeys;
+
+        Snapshot(Incident incident) {
+            id = incident.id;
+            link = incident.link;
+            start = incident.start;
+            end = incident.end;
+            state = incident.getState();
+            isHeld = incident.heldRouteCount > 0;
+            prefixCount = incident.prefixCount;
+            peakPrefixCount = incident.peakPrefixCount;
+            routeCount = incident.routes.getSize();
+            neighbors = incident.neighbors.toIntArray();
+            example = incident.example;
+            isClosed = incident.isClosed;
+            isStartNotificationDue = incident.isStartNotificationDue;
+            isEndNotificationDue = incident.isEndNotificationDue;
+            notifiedState = incident.notifiedState;
+            clientKeys = incident.clients.listKeys();
+        }
+
+        @Override
+        public IncidentStore.Entry get() {
+            IncidentReport report = new IncidentReport(
+                    id,
+                    Asn.toLong(link.verifier()),
+                    Asn.toLong(link.leaker()),
+                    Asn.toLong(link.receiver()),
+                    start.toString(),
+                    end == null ? null : end.toString(),
+                    state,
+                    isHeld,
+                    prefixCount,
+                    peakPrefixCount,
+                    routeCount,
+                    Arrays.stream(neighbors).mapToObj(Asn::toLong).toList(),
+                    example.decode());
+            return new IncidentStore.Entry(
+                    report, isClosed, isStartNotificationDue, isEndNotificationDue, notifiedState, clientKeys);
+        }
     }
 }

@@ -2,11 +2,12 @@ package org.hopproof.leaks;
 
 import java.io.Closeable;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
+import java.util.function.Function;
+import java.util.function.Supplier;
 import org.hopproof.net.Database;
 import org.hopproof.net.DurableFiles;
 import org.hopproof.net.Json;
@@ -39,8 +40,8 @@ final class IncidentStore implements Closeable {
         database = new Database(file);
     }
 
-    /** Returns the entries in order of id. Must be the first call. */
-    List<Entry> loadEntries() throws IOException {
+    /** Returns the converted entries in order of id, and holds one unconverted entry at a time. Must be the first call. */
+    <T> List<T> loadEntries(Function<Entry, T> converter) throws IOException {
         long version = database.readPragma("user_version");
         if (version == 0) {
             database.runTransaction(() -> {
@@ -50,30 +51,40 @@ final class IncidentStore implements Closeable {
         } else if (version != FORMAT_VERSION) {
             throw new IOException(file + " has format version " + version + "; this release reads " + FORMAT_VERSION);
         }
-        List<Entry> entries = new ArrayList<>();
-        for (Map.Entry<Long, String> row : database.queryRows(
-                "SELECT id, entry FROM incidents ORDER BY id",
-                columns -> Map.entry(columns.getLong(1), columns.getString(2)))) {
-            Entry entry = Json.MAPPER.readValue(row.getValue(), Entry.class);
-            if (entry.report().id() != row.getKey()) {
-                throw new IOException(file + " has incident " + entry.report().id() + " in row " + row.getKey());
-            }
-            entries.add(entry);
+        try {
+            return database.queryRows(
+                    "SELECT id, entry FROM incidents ORDER BY id",
+                    columns -> converter.apply(parseEntry(columns.getLong(1), columns.getString(2))));
+        } catch (UncheckedIOException e) {
+            throw e.getCause();
         }
-        return entries;
     }
 
-    /** Saves and deletes in one durable transaction. */
-    void applyChanges(List<Entry> savedEntries, List<Long> deletedIds) throws IOException {
-        List<@Nullable Object[]> savedRows = new ArrayList<>();
-        for (Entry entry : savedEntries) {
-            savedRows.add(new Object[] {entry.report().id(), Json.MAPPER.writeValueAsString(entry)});
+    private Entry parseEntry(long id, String json) {
+        try {
+            Entry entry = Json.MAPPER.readValue(json, Entry.class);
+            if (entry.report().id() != id) {
+                throw new IOException(file + " has incident " + entry.report().id() + " in row " + id);
+            }
+            return entry;
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
         }
-        List<@Nullable Object[]> deletedRows = new ArrayList<>();
-        deletedIds.forEach(id -> deletedRows.add(new Object[] {id}));
+    }
+
+    /** Saves and deletes in one durable transaction, and holds one entry at a time. */
+    void applyChanges(List<Supplier<Entry>> savedEntries, List<Long> deletedIds) throws IOException {
         database.runTransaction(() -> {
-            database.updateRows("INSERT OR REPLACE INTO incidents VALUES (?, ?)", savedRows);
-            database.updateRows("DELETE FROM incidents WHERE id = ?", deletedRows);
+            for (Supplier<Entry> supplier : savedEntries) {
+                Entry entry = supplier.get();
+                database.updateRow(
+                        "INSERT OR REPLACE INTO incidents VALUES (?, ?)",
+                        entry.report().id(),
+                        Json.MAPPER.writeValueAsString(entry));
+            }
+            for (long id : deletedIds) {
+                database.updateRow("DELETE FROM incidents WHERE id = ?", id);
+            }
         });
     }
 

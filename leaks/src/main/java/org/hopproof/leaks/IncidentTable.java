@@ -1,5 +1,6 @@
 package org.hopproof.leaks;
 
+import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayDeque;
@@ -16,6 +17,7 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.BinaryOperator;
@@ -49,10 +51,13 @@ final class IncidentTable {
     final RouteRecords records = new RouteRecords();
 
     /**
-     * The tracker's thread holds it to change routes or {@link #unclosedIncidents}, and never while it waits for the disk.
+     * The tracker's thread holds it to change routes or {@link #unclosedIncidents}.
      * It is fair, so {@link #findRoute} waits for at most one slice of changes.
      */
     final Lock routeLock = new ReentrantLock(true);
+
+    /** The memory of the incidents, without their routes. Thread-safe. */
+    final AtomicLong usedBytes = new AtomicLong();
 
     private final Clock clock;
     private final long holdDownNanos;
@@ -69,14 +74,15 @@ final class IncidentTable {
         hasWebhook = settings.webhookUrl() != null;
     }
 
-    /**
-     * Adds the stored incidents, which are in order of id, before any new one. If an entry is damaged, it throws and adds
-     * none.
-     */
-    void restoreIncidents(List<IncidentStore.Entry> entries) {
-        List<Incident> restored = entries.stream()
-                .map(entry -> new Incident(entry, records, clock.getMonotonicNanos()))
-                .toList();
+    /** Adds the stored incidents before any new one. If an entry is damaged, it throws and adds none. */
+    void restoreIncidents(IncidentStore store) throws IOException {
+        List<Incident> restored;
+        try {
+            restored = store.loadEntries(entry -> new Incident(entry, records, usedBytes, clock.getMonotonicNanos()));
+        } catch (IOException | RuntimeException e) {
+            usedBytes.set(0);
+            throw e;
+        }
         for (Incident incident : restored) {
             incident.closeNanos = clock.getMonotonicNanos() + TABLE_HOLD_DOWN_FACTOR * holdDownNanos;
             addIncident(incident);
@@ -148,7 +154,7 @@ final class IncidentTable {
         }
         Incident incident = unclosedIncidents.get(link);
         if (incident == null) {
-            incident = new Incident(lastId + 1, link, path, prefix, records, clock.getWallMillis());
+            incident = new Incident(lastId + 1, link, path, prefix, records, usedBytes, clock.getWallMillis());
             incident.isStartNotificationDue = hasWebhook;
             addIncident(incident);
             startedIncidents.add(incident);
@@ -248,6 +254,7 @@ final class IncidentTable {
             Incident evicted = closedIncidents.remove();
             getIncidents(evicted.link.verifier()).remove(evicted.id);
             changedIncidents.remove(evicted);
+            evicted.evict();
             evictedIncidents.add(evicted);
         }
     }

@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicLong;
 import org.hopproof.core.Labels;
 import org.jspecify.annotations.Nullable;
 
@@ -19,6 +20,9 @@ public final class LeakEventLog {
 
     /** An event on a long path counts as several, so that the ring is bounded in bytes. */
     private static final int HOPS_PER_UNIT = 16;
+
+    /** Its {@link RouteRecords record}, without its path. */
+    private static final int BYTES_PER_EVENT = 72;
 
     enum Type {
         LEAK,
@@ -48,6 +52,7 @@ public final class LeakEventLog {
     private long endPosition;
     private long notifiedPosition;
     private int totalWeight;
+    private final AtomicLong usedBytes = new AtomicLong();
 
     /** Reads one network's events in order. Used by one thread at a time. */
     public final class Reader {
@@ -136,6 +141,8 @@ public final class LeakEventLog {
         while (totalWeight > CAPACITY) {
             int routeIndex = routeIndices[getSlot(firstPosition++)];
             totalWeight -= getWeight(routes.getPath(routeIndex));
+            LeakedPath path = routes.getPath(routeIndex);
+            usedBytes.addAndGet(-BYTES_PER_EVENT - (--path.eventCount == 0 ? path.estimateBytes() : 0));
             routes.removeRoute(routeIndex);
         }
         int slot = getSlot(endPosition++);
@@ -144,6 +151,12 @@ public final class LeakEventLog {
         wallTimes[slot] = wallMillis;
         types[slot] = (byte) type.ordinal();
         routeIndices[slot] = routes.addRoute(route);
+        usedBytes.addAndGet(
+                BYTES_PER_EVENT + (route.path().eventCount++ == 0 ? route.path().estimateBytes() : 0));
+    }
+
+    long getUsedBytes() {
+        return usedBytes.get();
     }
 
     private static int getWeight(LeakedPath path) {

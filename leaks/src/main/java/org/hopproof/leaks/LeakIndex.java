@@ -25,6 +25,9 @@ import org.jspecify.annotations.Nullable;
 final class LeakIndex {
     private static final int ABSENT = -1;
 
+    /** An entry of a hash table at its lowest load, and its copy in {@link #listRouteIds}. */
+    private static final int BYTES_PER_UNLISTED_ROUTE = 56;
+
     private static final Hash.Strategy<byte[]> PATH_STRATEGY = new Hash.Strategy<>() {
         @Override
         public int hashCode(byte[] encodedPath) {
@@ -50,13 +53,13 @@ final class LeakIndex {
         /** The indices of their {@link RouteRecords}, by route id. */
         final Long2IntOpenHashMap routes = new Long2IntOpenHashMap(0);
 
-        /** The leaks that started while the memory limit was reached. They are only counted. */
+        /** The leaks that the queue had accepted when the memory limit was reached. They are only counted. */
         final LongOpenHashSet unindexedRouteIds = new LongOpenHashSet(0);
 
         /** The indexed leaks whose newest report was omitted from the queue. They stay listed with the report before. */
         final LongOpenHashSet outdatedRouteIds = new LongOpenHashSet(0);
 
-        /** The incidents of the routes whose leak has lapsed, by route id. The verifier counts their memory. */
+        /** The incidents of the routes whose leak has lapsed, by route id. */
         final Long2ObjectOpenHashMap<Incident> lapsedIncidents = new Long2ObjectOpenHashMap<>(0);
 
         /** From {@link ClientMonitor#getClientKey}; empty until a route is indexed. */
@@ -69,10 +72,14 @@ final class LeakIndex {
         }
     }
 
+    /** The leaks that the verifier has omitted. Thread-safe. */
+    final AtomicLong omittedCount = new AtomicLong();
+
     private final int verifier;
     private final IncidentTable incidents;
     private final LeakEventLog events;
     private final AtomicLong usedBytes;
+    private final AtomicLong unlistedBytes;
     private final BooleanSupplier hasCapacity;
     private final Long2ObjectOpenHashMap<Session> sessions = new Long2ObjectOpenHashMap<>(0);
     private final Map<byte[], LeakedPath> paths = new Object2ObjectOpenCustomHashMap<>(0, PATH_STRATEGY);
@@ -85,6 +92,7 @@ final class LeakIndex {
 
     /**
      * @param usedBytes the memory of all indexes of the host, which this one keeps up to date
+     * @param unlistedBytes the same for lapsed and unindexed routes, which must not prevent their own listing
      * @param hasCapacity whether a further route may be indexed
      */
     LeakIndex(
@@ -92,11 +100,13 @@ final class LeakIndex {
             IncidentTable incidents,
             LeakEventLog events,
             AtomicLong usedBytes,
+            AtomicLong unlistedBytes,
             BooleanSupplier hasCapacity) {
         this.verifier = verifier;
         this.incidents = incidents;
         this.events = events;
         this.usedBytes = usedBytes;
+        this.unlistedBytes = unlistedBytes;
         this.hasCapacity = hasCapacity;
     }
 
@@ -183,6 +193,7 @@ final class LeakIndex {
             session.outdatedRouteIds.add(routeId);
         } else if (session.unindexedRouteIds.add(routeId)) {
             unindexedRouteCount++;
+            unlistedBytes.addAndGet(BYTES_PER_UNLISTED_ROUTE);
         }
     }
 
@@ -230,6 +241,7 @@ final class LeakIndex {
         if (incident != null && cause != EndCause.OBSERVED) {
             if (cause == EndCause.LAPSE) {
                 session.lapsedIncidents.put(routeId, incident);
+                unlistedBytes.addAndGet(BYTES_PER_UNLISTED_ROUTE);
                 incident.clients.addRoute(session.clientKey);
             } else {
                 incidents.addLostClient(incident, session.clientKey);
@@ -242,9 +254,15 @@ final class LeakIndex {
     }
 
     private void removeRoute(Session session, long routeId, LeakEventLog.@Nullable Type eventType, long nowMillis) {
-        unindexedRouteCount -= session.unindexedRouteIds.remove(routeId) ? 1 : 0;
+        if (session.unindexedRouteIds.remove(routeId)) {
+            unindexedRouteCount--;
+            unlistedBytes.addAndGet(-BYTES_PER_UNLISTED_ROUTE);
+        }
         session.outdatedRouteIds.remove(routeId);
         Incident incident = session.lapsedIncidents.remove(routeId);
+        if (incident != null) {
+            unlistedBytes.addAndGet(-BYTES_PER_UNLISTED_ROUTE);
+        }
         int index = session.routes.remove(routeId);
         if (index != ABSENT) {
             LeakedRoute route = incidents.records.getRoute(index);
@@ -303,8 +321,9 @@ final class LeakIndex {
         return changeCount.get();
     }
 
-    /** Returns the counts as of the last {@link #publishCounts}. */
+    /** Returns the counts as of the last {@link #publishCounts}, with the leaks that are omitted now. */
     LeakCounts getCounts() {
-        return counts;
+        long count = omittedCount.get();
+        return counts.add(new LeakCounts(count, 0, count, 0, 0));
     }
 }

@@ -43,8 +43,8 @@ import org.slf4j.LoggerFactory;
  * Keeps the routes that leak now on a host, groups them into incidents, saves those and notifies the webhook.
  *
  * <p>A verifier's thread only appends to a queue, and never waits for the tracker or wakes it. One thread of the tracker
- * owns all other state, polls that queue and runs the queries. It also waits for the disk, so {@link #attachListedTokens}
- * does not use it. Thread-safe.
+ * owns all other state, polls that queue and runs the queries. It leaves the disk to the {@link IncidentWriter}.
+ * Thread-safe.
  */
 public final class LeakTracker implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(LeakTracker.class);
@@ -88,21 +88,27 @@ public final class LeakTracker implements AutoCloseable {
     private final ScheduledExecutorService executor =
             Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory("leak-tracker", true));
     private final AtomicLong usedBytes = new AtomicLong();
+    private final AtomicLong unlistedBytes = new AtomicLong();
     private final LeakEventLog events = new LeakEventLog();
     private final Map<Integer, LeakIndex> indexes = new HashMap<>();
     private final Clock clock;
+    private final Limits limits;
     private final Supplier<ClientMonitor> clientMonitors;
     final ChangeQueue changes;
     private final IncidentTable incidents;
     private final @Nullable Webhook webhook;
     private final long lastRestoredId;
     private final EvidenceArchive evidence;
+    private final IncidentWriter writer;
 
     /** Returns the node that fetches the evidence of an incident, or null if none is saved. */
     private volatile Function<Incident, @Nullable Node> evidenceSources = incident -> null;
 
     private volatile @Nullable ReportExchange reports;
-    private @Nullable IncidentStore store;
+
+    /** The writer's position after the newest incident's start. */
+    private long lastStartPosition;
+
     private boolean isSliceScheduled;
 
     /** Created in advance, because linking a lambda in the first large leak would discard the compiled {@link #applyChanges}. */
@@ -113,7 +119,7 @@ public final class LeakTracker implements AutoCloseable {
     };
 
     private volatile long startedIncidentCount;
-    private volatile @Nullable String historyError;
+    private volatile @Nullable String restoreError;
 
     /** Starts to follow the networks of {@code host}, which must have no route yet. */
     public static LeakTracker start(
@@ -140,6 +146,11 @@ public final class LeakTracker implements AutoCloseable {
             node.getWatchedTable().setHoldDuration(Duration.ofSeconds(settings.rejectionHoldSeconds()));
             node.getWatchedTable().addListener(tracker.createListener(node.getAsn()));
         }
+        tracker.executor.scheduleWithFixedDelay(
+                TaskGuard.guardTask(() -> tracker.requestUnreportedLeaks(host.getNodes())),
+                REINDEX_MILLIS,
+                REINDEX_MILLIS,
+                TimeUnit.MILLISECONDS);
         tracker.startReports(host, settings.sendReports());
         return tracker;
     }
@@ -181,11 +192,13 @@ public final class LeakTracker implements AutoCloseable {
             ReportRequester requester,
             Supplier<ClientMonitor> clientMonitors) {
         this.clock = clock;
+        this.limits = limits;
         this.clientMonitors = clientMonitors;
         changes = new ChangeQueue(
                 asn -> Objects.requireNonNull(indexes.get(asn)),
                 queuedBytes -> limits.hasQueueCapacity(usedBytes.get(), queuedBytes));
         limits.heap().addUsage(usedBytes::get);
+        limits.heap().addUsage(unlistedBytes::get);
         limits.heap().addUsage(changes::getQueuedBytes);
         incidents = new IncidentTable(settings, clock);
         String url = settings.webhookUrl();
@@ -197,10 +210,14 @@ public final class LeakTracker implements AutoCloseable {
                         limits.firstRetryDelay(),
                         incidents.changedIncidents::add);
         evidence = new EvidenceArchive(dataDirectory, this);
-        restoreHistory(dataDirectory);
+        IncidentStore store = restoreHistory(dataDirectory);
         lastRestoredId = incidents.getLastId();
+        writer = new IncidentWriter(store, lastRestoredId, clock, executor);
+        limits.heap().addUsage(incidents.usedBytes::get);
+        limits.heap().addUsage(events::getUsedBytes);
         BooleanSupplier hasCapacity = () -> limits.getFreeBytes(usedBytes.get()) > 0;
-        asns.forEach(asn -> indexes.put(asn, new LeakIndex(asn, incidents, events, usedBytes, hasCapacity)));
+        asns.forEach(
+                asn -> indexes.put(asn, new LeakIndex(asn, incidents, events, usedBytes, unlistedBytes, hasCapacity)));
         countIncidents(incidents.getUnclosedIncidents());
         executor.scheduleWithFixedDelay(
                 TaskGuard.guardTask(this::applyChanges), POLL_MILLIS, POLL_MILLIS, TimeUnit.MILLISECONDS);
@@ -233,21 +250,45 @@ public final class LeakTracker implements AutoCloseable {
         }
     }
 
-    WatchedTable.Listener createListener(int asn) {
-        return changes.createListener(asn);
+    /** Asks for the leaks that the verifiers have omitted, once the index has memory for them. */
+    private void requestUnreportedLeaks(Collection<Node> nodes) {
+        long remainingCount = acceptsLeak() ? MAX_REINDEX_COUNT : 0;
+        for (Node node : nodes) {
+            long count = Math.min(
+                    remainingCount,
+                    Objects.requireNonNull(indexes.get(node.getAsn()))
+                            .omittedCount
+                            .get());
+            if (count > 0) {
+                node.getWatchedTable().reportOmittedLeaks((int) count);
+                remainingCount -= count;
+            }
+        }
     }
 
-    private void restoreHistory(Path dataDirectory) {
+    WatchedTable.Listener createListener(int asn) {
+        return changes.createListener(asn, this::acceptsLeak, Objects.requireNonNull(indexes.get(asn)).omittedCount);
+    }
+
+    private boolean acceptsLeak() {
+        return limits.getFreeBytes(usedBytes.get() + unlistedBytes.get() + changes.getQueuedBytes()) > 0;
+    }
+
+    /** Returns null if the history is unreadable. */
+    private @Nullable IncidentStore restoreHistory(Path dataDirectory) {
+        IncidentStore store = null;
         try {
             store = new IncidentStore(dataDirectory);
-            incidents.restoreIncidents(store.loadEntries());
+            incidents.restoreIncidents(store);
+            return store;
         } catch (IOException | RuntimeException e) {
             String cause = e instanceof IOException
                     ? e.getMessage()
                     : dataDirectory.resolve(IncidentStore.FILE_NAME) + " has a damaged incident: " + e;
-            historyError = cause + "; move the file away and restart the node to begin a new history";
-            LOG.error("Incidents will not be saved: {}", historyError);
-            closeStore();
+            restoreError = cause + "; move the file away and restart the node to begin a new history";
+            LOG.error("Incidents will not be saved: {}", restoreError);
+            IncidentWriter.closeStore(store);
+            return null;
         }
     }
 
@@ -266,20 +307,20 @@ public final class LeakTracker implements AutoCloseable {
         } finally {
             incidents.routeLock.unlock();
         }
-        // Before anything reports a new incident, so that a crash neither loses it nor gives its id to another.
         List<Incident> started = incidents.takeStartedIncidents();
-        if (saveIncidents(started)) {
+        if (!started.isEmpty()) {
             started.forEach(incidents.changedIncidents::remove);
+            lastStartPosition = writer.saveIncidents(started);
         }
         for (Incident incident : started) {
             Node node = evidenceSources.apply(incident);
             if (node != null) {
-                evidence.saveEvidence(node, incident.createReport());
+                evidence.saveEvidence(node, incident);
             }
         }
         changedIndexes.forEach(LeakIndex::publishCounts);
         startedIncidentCount = incidents.getLastId() - lastRestoredId;
-        events.notifySubscribers();
+        writer.runAfterSave(lastStartPosition, events::notifySubscribers);
         if (count == MAX_SLICE_CHANGE_COUNT && !isSliceScheduled && !executor.isShutdown()) {
             isSliceScheduled = true;
             executor.execute(nextSliceTask);
@@ -291,57 +332,51 @@ public final class LeakTracker implements AutoCloseable {
         countIncidents(incidents.resolveLostClients(clientMonitors.get()));
         incidents.notifyStateChanges();
         incidents.closeExpiredIncidents();
-        if (saveIncidents(incidents.changedIncidents)) {
-            incidents.changedIncidents.clear();
+        for (Incident incident : incidents.evictedIncidents) {
+            writer.deleteIncident(incident);
+            if (incident.mayHaveEvidence) {
+                writer.deleteFile(evidence.getFile(incident.id, incident.getStart()));
+            }
         }
-        if (webhook != null) {
-            webhook.enqueueNotifications(incidents.newNotifications);
-            incidents.evictedIncidents.forEach(webhook::dropIncident);
+        long position = writer.saveIncidents(incidents.changedIncidents);
+        incidents.changedIncidents.clear();
+        Webhook receiver = webhook;
+        if (receiver != null) {
+            List<Notification> notifications = List.copyOf(incidents.newNotifications);
+            List<Incident> evicted = List.copyOf(incidents.evictedIncidents);
+            writer.runAfterSave(position, () -> {
+                receiver.enqueueNotifications(notifications);
+                evicted.forEach(receiver::dropIncident);
+            });
         }
         incidents.newNotifications.clear();
-        incidents.evictedIncidents.forEach(evidence::deleteEvidence);
         incidents.evictedIncidents.clear();
     }
 
-    private boolean saveIncidents(Collection<Incident> changed) {
-        if (store == null || changed.isEmpty()) {
-            return true;
-        }
-        List<IncidentStore.Entry> entries =
-                changed.stream().map(Incident::createEntry).toList();
-        try {
-            store.applyChanges(
-                    entries,
-                    incidents.evictedIncidents.stream()
-                            .map(incident -> incident.id)
-                            .toList());
-            historyError = null;
-        } catch (IOException e) {
-            historyError = e.getMessage();
-        }
-        return historyError == null;
+    /** Completes after the new incidents are saved, so that a crash neither loses a listed one nor gives its id to another. */
+    private <T> CompletableFuture<T> createPage(Supplier<T> query) {
+        return CompletableFuture.supplyAsync(
+                        () -> {
+                            applyChanges();
+                            T page = query.get();
+                            CompletableFuture<T> savedPage = new CompletableFuture<>();
+                            writer.runAfterSave(lastStartPosition, () -> savedPage.complete(page));
+                            return savedPage;
+                        },
+                        executor)
+                .thenCompose(Function.identity());
     }
 
     public CompletableFuture<IncidentPage> listIncidents(int asn, LeakQuery query, boolean isOpenFirst) {
-        return CompletableFuture.supplyAsync(
-                () -> {
-                    applyChanges();
-                    return IncidentPage.select(incidents.getIncidents(asn).values(), query, isOpenFirst);
-                },
-                executor);
+        return createPage(() -> IncidentPage.select(incidents.getIncidents(asn).values(), query, isOpenFirst));
     }
 
     public CompletableFuture<RoutePage> listRoutes(int asn, LeakQuery query) {
-        return CompletableFuture.supplyAsync(
-                () -> {
-                    applyChanges();
-                    return new RoutePage(
-                            asn,
-                            incidents.getIncidents(asn).values(),
-                            query,
-                            Objects.requireNonNull(indexes.get(asn))::isSessionMarkedStale);
-                },
-                executor);
+        return createPage(() -> new RoutePage(
+                asn,
+                incidents.getIncidents(asn).values(),
+                query,
+                Objects.requireNonNull(indexes.get(asn))::isSessionMarkedStale));
     }
 
     /** Returns a number that rises whenever the listed routes of {@code asn} may have changed. */
@@ -408,7 +443,7 @@ public final class LeakTracker implements AutoCloseable {
                 startedIncidentCount,
                 webhook == null ? 0 : webhook.getFailureCount(),
                 webhook == null ? null : webhook.getLastError(),
-                historyError);
+                restoreError != null ? restoreError : writer.getFailure());
     }
 
     /** Saves the incidents. Notifications that are still due are sent after the next start. */
@@ -416,24 +451,13 @@ public final class LeakTracker implements AutoCloseable {
     public void close() {
         Runnable saveAndStop = () -> {
             applyChanges();
-            saveIncidents(incidents.changedIncidents);
-            closeStore();
+            writer.saveIncidents(incidents.changedIncidents);
+            writer.close();
             executor.shutdownNow();
         };
         if (!executor.isShutdown()) {
             CompletableFuture.runAsync(saveAndStop, executor).join();
         }
         evidence.close();
-    }
-
-    private void closeStore() {
-        try {
-            if (store != null) {
-                store.close();
-            }
-        } catch (IOException e) {
-            LOG.warn("Cannot close the history of incidents", e);
-        }
-        store = null;
     }
 }

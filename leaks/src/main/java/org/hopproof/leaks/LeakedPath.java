@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * An AS path with the result that proves its leak, or that refuses it as malformed. Routes with equal ones share an
- * instance, which holds both in one array to give the collector little to do. Immutable, except for {@link #routeCount}
+ * instance, which holds both in one array to give the collector little to do. Immutable, except for its counts
  * and caches.
  */
 final class LeakedPath {
@@ -31,6 +31,9 @@ final class LeakedPath {
 
     /** The indexed routes on this path. Confined to the tracker's thread. */
     int routeCount;
+
+    /** As {@link #routeCount}, for the events in the {@link LeakEventLog}. */
+    int eventCount;
 
     private final byte[] encoded;
     private final int neighbor;

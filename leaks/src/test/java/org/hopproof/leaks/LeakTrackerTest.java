@@ -482,7 +482,7 @@ class LeakTrackerTest {
 
     private List<IncidentStore.Entry> readEntries() throws IOException {
         try (IncidentStore store = new IncidentStore(directory)) {
-            return store.loadEntries();
+            return store.loadEntries(entry -> entry);
         }
     }
 

@@ -13,6 +13,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiFunction;
 import java.util.stream.Collectors;
@@ -203,6 +204,16 @@ public final class NetworkVerifier implements Verifier, WatchedTable {
         for (VerifierLoop loop : group.loops) {
             loop.eventLoop.execute(() ->
                     loop.watcher.findTables(ownPolicy).forEach(table -> table.repeatLeakReports(sessionId, routeIds)));
+        }
+    }
+
+    @Override
+    public void reportOmittedLeaks(int maxCount) {
+        AtomicInteger remainingCount = new AtomicInteger(maxCount);
+        for (VerifierLoop loop : group.loops) {
+            loop.eventLoop.execute(() -> loop.watcher
+                    .findTables(ownPolicy)
+                    .forEach(table -> remainingCount.addAndGet(-table.reportOmittedLeaks(remainingCount.get()))));
         }
     }
 

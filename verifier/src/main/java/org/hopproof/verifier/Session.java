@@ -82,6 +82,10 @@ final class Session implements VerifierSession, RouteTable.Listener {
             return;
         }
         recordArrival();
+        if (table == null && loop.watcher.isMemoryExhausted()) {
+            onRouteResult(routeId, RouteTable.TABLE_FULL, true);
+            return;
+        }
         if (table == null) {
             table = new RouteTable(
                     verifier.ownPolicy,
@@ -185,6 +189,23 @@ final class Session implements VerifierSession, RouteTable.Listener {
         loop.counters.unwatchedRouteCount += result == RouteTable.TABLE_FULL ? 1 : 0;
         loop.counters.pushedChangeCount += isFirstResult ? 0 : 1;
         sendResult(routeId, result, isFirstResult);
+    }
+
+    @Override
+    public boolean acceptsLeak() {
+        for (WatchedTable.Listener leakListener : verifier.leakListeners) {
+            if (!leakListener.acceptsLeak()) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    @Override
+    public void onOmittedLeaks(int omittedDifference, int leakDifference) {
+        loop.counters.provenLeakCount += Math.max(0, leakDifference);
+        loop.counters.leakingRouteCount += leakDifference;
+        notifyLeakListeners(leakListener -> leakListener.onOmittedLeaks(omittedDifference));
     }
 
     @Override

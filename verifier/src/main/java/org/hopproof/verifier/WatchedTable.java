@@ -37,6 +37,17 @@ public interface WatchedTable {
 
     /** Called on the event loop of the route's session, so from several threads at once. It must not block. */
     interface Listener {
+        /**
+         * Returns whether the listener has memory for a further leak. Unless all do, the leak is omitted: it is counted by {@link
+         * #onOmittedLeaks}, and gets no other call until {@link #reportOmittedLeaks} has started it.
+         */
+        default boolean acceptsLeak() {
+            return true;
+        }
+
+        /** Reports a change in the number of omitted leaks that are proven or held. */
+        default void onOmittedLeaks(int difference) {}
+
         /** Reports a new leak, or replaces the report of the same route. */
         void onLeakStart(RouteReport leak);
 
@@ -88,6 +99,9 @@ public interface WatchedTable {
 
     /** Reports those of a session's {@code routeIds} that still leak to the listeners again, after a new evaluation. It replaces the session's last request. */
     void repeatLeakReports(long sessionId, long[] routeIds);
+
+    /** Offers omitted leaks to the listeners again, after a new evaluation: about {@code maxCount}, or all that share their paths. */
+    void reportOmittedLeaks(int maxCount);
 
     /** Returns a copy of {@code update} that also has the link tokens of a watched route, if that route still leaks. */
     CompletableFuture<Update> attachLeakTokens(long sessionId, long routeId, Update update);

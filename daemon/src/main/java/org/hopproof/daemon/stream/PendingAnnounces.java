@@ -14,7 +14,7 @@ final class PendingAnnounces {
     /** An empty list keeps this many entries, which are two of the verifier's batches. */
     private static final int RETAINED_CAPACITY = 128;
 
-    private final Long2LongOpenHashMap unlisted = new Long2LongOpenHashMap();
+    private final Long2LongOpenHashMap unlisted = new Long2LongOpenHashMap(0);
 
     /** Pairs of a route id and its request id or {@link #NO_REQUEST}, by ascending route id. */
     private long[] list = new long[4];

@@ -6,6 +6,7 @@ import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.Arrays;
+import java.util.function.LongConsumer;
 import org.hopproof.gateway.client.Frames;
 
 /**
@@ -19,7 +20,14 @@ import org.hopproof.gateway.client.Frames;
 final class RefusedRoutes {
     private static final int ROUTE_ID_OFFSET = Frames.HEADER_LENGTH + 8;
 
+    /** An entry of a hash table at its lowest load, with the copy that a rehash makes. */
+    private static final int BYTES_PER_HASHED_ID = 48;
+
+    /** The memory of the hash tables is reported for this many entries at a time. */
+    private static final int REPORT_STEP = 64;
+
     private final FrameQueue queue;
+    private final LongConsumer indexMeter;
 
     /** From {@link #ascendingStart} on, the ids of the frames whose id exceeded all before, in the order of the queue. */
     private final LongArrayList ascendingIds = new LongArrayList();
@@ -31,9 +39,21 @@ final class RefusedRoutes {
     private int ascendingStart;
     private long maxRouteId = Long.MIN_VALUE;
     private int currentCount;
+    private int reportedCount;
 
-    RefusedRoutes(FrameQueue queue) {
+    /** {@code indexMeter} gets each change of the bytes of the hash tables, which may exceed those of short frames. */
+    RefusedRoutes(FrameQueue queue, LongConsumer indexMeter) {
         this.queue = queue;
+        this.indexMeter = indexMeter;
+    }
+
+    private void reportIndexMemory() {
+        int hashedCount = queue.isEmpty() ? 0 : otherIds.size() + obsoleteCounts.size();
+        if (Math.abs(hashedCount - reportedCount) >= (hashedCount == 0 ? 1 : REPORT_STEP)) {
+            int difference = hashedCount - reportedCount;
+            reportedCount = hashedCount;
+            indexMeter.accept((long) BYTES_PER_HASHED_ID * difference);
+        }
     }
 
     /** Returns whether no frame is left, not even an obsolete one. */
@@ -64,12 +84,14 @@ final class RefusedRoutes {
             otherIds.add(routeId);
         }
         currentCount++;
+        reportIndexMemory();
     }
 
     void removeRoute(long routeId) {
         if (currentCount > 0 && routeId <= maxRouteId && (otherIds.remove(routeId) || hasCurrentListedFrame(routeId))) {
             obsoleteCounts.addTo(routeId, 1);
             currentCount--;
+            reportIndexMemory();
         }
     }
 
@@ -94,17 +116,20 @@ final class RefusedRoutes {
             if (obsoleteCounts.addTo(routeId, -1) == 1) {
                 obsoleteCounts.remove(routeId);
             }
+            reportIndexMemory();
             return 0;
         }
         if (!isListed) {
             otherIds.remove(routeId);
         }
         currentCount--;
+        reportIndexMemory();
         return length;
     }
 
     /** Releases the frames. Only {@link #isEmpty} may be called afterwards. */
     void close() {
         queue.clear();
+        reportIndexMemory();
     }
 }

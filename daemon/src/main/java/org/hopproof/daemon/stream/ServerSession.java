@@ -242,7 +242,8 @@ final class ServerSession extends SessionScheduler.Client {
 
     private RefusedRoutes getRefusedRoutes() {
         if (refusedRoutes == null) {
-            refusedRoutes = new RefusedRoutes(new FrameQueue(group.allocator, group.flow::addRefusedBytes));
+            refusedRoutes = new RefusedRoutes(
+                    new FrameQueue(group.allocator, group.flow::addRefusedBytes), group.flow::addRefusedBytes);
         }
         return refusedRoutes;
     }

@@ -15,8 +15,10 @@ import org.junit.jupiter.params.provider.ValueSource;
 class RefusedRoutesTest {
     private final ByteBuffer frame = ByteBuffer.allocate(64 * 1024);
     private long allocatedBytes;
-    private final RefusedRoutes routes =
-            new RefusedRoutes(new FrameQueue(UnpooledByteBufAllocator.DEFAULT, change -> allocatedBytes += change));
+    private long indexBytes;
+    private final RefusedRoutes routes = new RefusedRoutes(
+            new FrameQueue(UnpooledByteBufAllocator.DEFAULT, change -> allocatedBytes += change),
+            change -> indexBytes += change);
 
     private void addRoute(long routeId, int version, int bodyLength) {
         frame.putInt(0, Frames.ANNOUNCE << 24 | bodyLength).putLong(12, routeId).putInt(bodyLength, version);
@@ -54,6 +56,19 @@ class RefusedRoutesTest {
 
         assertThat(expectedVersions).isEmpty();
         assertThat(allocatedBytes).isZero();
+        assertThat(indexBytes).isZero();
+    }
+
+    @Test
+    void countsTheIndexOfUnorderedIds() {
+        SplittableRandom random = new SplittableRandom(6);
+        for (int version = 0; version < 10_000; version++) {
+            addRoute(random.nextLong(), version, 32);
+        }
+
+        assertThat(indexBytes).isGreaterThan(32 * 10_000);
+        routes.close();
+        assertThat(indexBytes).isZero();
     }
 
     @Test

@@ -28,6 +28,10 @@ public final class MemoryLimit {
         return Math.min(limitBytes - usedBytes.get(), heap.getFreeBytes());
     }
 
+    public boolean isReserveExhausted() {
+        return heap.isReserveExhausted();
+    }
+
     public double getFreeShare() {
         return (double) getFreeBytes() / limitBytes;
     }

@@ -1,5 +1,6 @@
 package org.hopproof.verifier.watch;
 
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.hopproof.core.path.NormalizedPath;
@@ -7,6 +8,7 @@ import org.hopproof.core.path.Update;
 import org.hopproof.core.verdict.Result;
 import org.hopproof.verifier.evaluation.Evaluation;
 import org.hopproof.verifier.evaluation.PathSource;
+import org.hopproof.verifier.path.PathEncoder;
 import org.hopproof.verifier.path.PathStore;
 
 /**
@@ -16,17 +18,48 @@ import org.hopproof.verifier.path.PathStore;
 public abstract class PathScan extends PathSource {
     private static final int PATHS_PER_SLICE = 512;
 
+    /** Only paths of many sizes reach it. The scan then waits until all are released. */
+    private static final int MAX_STORE_BYTES = 1 << 20;
+
+    /** The copies of the paths in evaluation. A released record is reused by the next path of its size. */
+    private static final class PathCopies extends PathStore {
+        private static final int NEXT_FREE_ID = 0;
+
+        private final Int2IntOpenHashMap freeIdsBySize = new Int2IntOpenHashMap(0);
+        private int usedCount;
+
+        int addPath(PathEncoder encoder, long key) {
+            usedCount++;
+            int id = freeIdsBySize.get(encoder.getSize());
+            if (id == WatchedPaths.NO_PATH) {
+                return appendPath(encoder, key);
+            }
+            freeIdsBySize.put(encoder.getSize(), readField(id, NEXT_FREE_ID));
+            writePath(id, encoder, key);
+            return id;
+        }
+
+        void releasePath(int id) {
+            writeField(id, NEXT_FREE_ID, freeIdsBySize.put(getSize(id), id));
+            if (--usedCount == 0) {
+                freeIdsBySize.clear();
+                clear();
+            }
+        }
+    }
+
     final RouteTable table;
     final WatchScheduler watcher;
     private final CompletableFuture<Long> future = new CompletableFuture<>();
     private final Update update = new Update();
     private final NormalizedPath path = new NormalizedPath();
+    private final PathCopies copies;
     private int cursor = WatchedPaths.FIRST_ID;
     private int openPathCount;
-    private int storedPathCount;
 
     PathScan(RouteTable table, WatchScheduler watcher) {
-        super(table.getOwnPolicy(), table.getQuerier(), new PathStore(), new Backlog());
+        super(table.getOwnPolicy(), table.getQuerier(), new PathCopies(), new Backlog());
+        copies = (PathCopies) store;
         this.table = table;
         this.watcher = watcher;
     }
@@ -43,7 +76,7 @@ public abstract class PathScan extends PathSource {
             return;
         }
         watcher.eventLoop.schedule(this::runSlice, 1, TimeUnit.MILLISECONDS);
-        if (openPathCount < PATHS_PER_SLICE) {
+        if (openPathCount < PATHS_PER_SLICE && copies.getByteCount() < MAX_STORE_BYTES) {
             submitPaths(table.paths);
         }
     }
@@ -59,10 +92,9 @@ public abstract class PathScan extends PathSource {
                 paths.loadPath(pathId, path);
                 watcher.encoder.encodePath(path, update);
                 openPathCount++;
-                storedPathCount++;
                 watcher.pipeline.submitPath(
                         this,
-                        store.appendPath(watcher.encoder, pathId),
+                        copies.addPath(watcher.encoder, pathId),
                         watcher.log.getNowMillis(),
                         Evaluation.BACKGROUND);
             }
@@ -72,9 +104,7 @@ public abstract class PathScan extends PathSource {
 
     @Override
     protected void releasePath(int pathId) {
-        if (--storedPathCount == 0) {
-            store.clear();
-        }
+        copies.releasePath(pathId);
     }
 
     @Override

@@ -15,6 +15,9 @@ final class ResultCodes {
     /** Added to a route's code, outside its byte: it had a leak, and no result since has had the answers to refute it. */
     static final int LAPSED = 1 << 8;
 
+    /** Added to a code from {@link WatchedRoutes#getLeakCode}: the listeners have only counted the route's leak. */
+    static final int OMITTED = 1 << 9;
+
     private static final int REASON_MASK = 15;
     private static final int LEAK = 1 << 6;
     private static final int LACKS_LINK_TOKEN = 1 << 7;
@@ -52,6 +55,10 @@ final class ResultCodes {
 
     static boolean isLeakHeld(int code) {
         return isLeak(code) && (code & REASON_MASK) == Reason.STALE_LOG.ordinal();
+    }
+
+    static boolean isOmitted(int code) {
+        return (code & OMITTED) != 0;
     }
 
     static boolean isLapsed(int code) {

@@ -55,6 +55,12 @@ public final class RouteTable extends PathSource {
 
         void onRouteResult(long routeId, Result result, boolean isFirstResult);
 
+        /** Returns whether a further leak may be reported. Otherwise it is omitted: only {@link #onOmittedLeaks} counts it. */
+        boolean acceptsLeak();
+
+        /** The omitted leaks have changed by {@code omittedDifference}, and all leaks with them by {@code leakDifference}. */
+        void onOmittedLeaks(int omittedDifference, int leakDifference);
+
         /** {@code isNew} is false when the route had another result with a proven leak. */
         void onLeakStart(long routeId, Update route, Result result, boolean isNew);
 
@@ -78,7 +84,7 @@ public final class RouteTable extends PathSource {
 
     private enum Change {
         NONE,
-        /** Only the leaks in {@link #requestedRouteIds} are reported again. */
+        /** Only the leaks in {@link #requestedRouteIds} and the omitted ones are reported again. */
         REQUESTED_REPORTS,
         /** A leak is reported again, and the result is pushed to the routes that were told another code. */
         DETAILS,
@@ -100,10 +106,16 @@ public final class RouteTable extends PathSource {
 
     private static final long MEMORY_REPORT_BYTES = 16 * 1024;
 
+    /** A small table reports its growth from this fraction of its size, since a host may have thousands. */
+    private static final int MEMORY_REPORT_DIVISOR = 16;
+
+    /** The objects of an empty table, and what a stream session keeps for the announcements of one. */
+    private static final long FIXED_BYTES = 4 * 1024;
+
     private static final double MIN_UNUSED_SHARE = 0.125;
 
-    /** What a listener keeps of a leak once it has reached its own memory limit. */
-    private static final long BYTES_PER_LEAK = 64;
+    /** Reading these takes about 2 ms. */
+    private static final int OMITTED_SCAN_ROUTE_COUNT = 1 << 20;
 
     final WatchedPaths paths;
     final WatchedRoutes routes;
@@ -123,6 +135,15 @@ public final class RouteTable extends PathSource {
 
     /** Proven and held leaks. */
     private int leakCount;
+
+    /** Those of {@link #leakCount} that are omitted. */
+    private int omittedCount;
+
+    /** The route at which the next search for omitted leaks starts. */
+    private int omittedCursor;
+
+    /** Whether new leaks have added memory past the reserve since the last {@link #abortIfPastReserve}. */
+    private boolean hasGrownByLeaks;
 
     private int lapsedCount;
     private boolean isMarkedStale;
@@ -147,6 +168,7 @@ public final class RouteTable extends PathSource {
         refresher = new RouteRefresher(paths, ownPolicy, querier.getCache(), watcher, this::refreshPath);
         watcher.addTable(this);
         watcher.pipeline.retainSource(this);
+        reportMemory();
     }
 
     public boolean hasPrefixSource() {
@@ -237,6 +259,7 @@ public final class RouteTable extends PathSource {
         }
         int oldCode = routes.putRoute(update.routeId, pathId, update.attributes);
         routes.setResultCode(route, ResultCodes.encodeRepetition(oldCode));
+        routes.setOmitted(route, ResultCodes.isOmitted(oldCode));
         watcher.knownKeyCount++;
         if (!paths.hasReusableResult(pathId, getViewVersion())) {
             paths.setFlags(pathId, ResultCodes.isLeak(oldCode) ? HAS_REPEATED_LEAK : HAS_LAPSE, true);
@@ -336,11 +359,33 @@ public final class RouteTable extends PathSource {
             int pathId = routes.findLeakedPath(routeId);
             if (pathId != WatchedPaths.NO_PATH) {
                 requestedRouteIds.add(routeId);
-                paths.setFlags(pathId, REPORT_DUE, true);
-                if (!paths.hasFlag(pathId, EVALUATING)) {
-                    refresher.scheduleRetry(pathId);
-                }
+                requestReport(pathId);
             }
+        }
+    }
+
+    /** Has the paths of up to {@code maxCount} omitted leaks evaluated again, which reports them if they are accepted. Returns their number. */
+    public int reportOmittedLeaks(int maxCount) {
+        if (omittedCount == 0) {
+            return 0;
+        }
+        watcher.log.refresh();
+        int endRoute = routes.getEndRoute();
+        int count = 0;
+        for (int step = Math.min(endRoute, OMITTED_SCAN_ROUTE_COUNT); step > 0 && count < maxCount; step--) {
+            omittedCursor = omittedCursor + 1 < endRoute ? omittedCursor + 1 : 0;
+            if (routes.hasOmittedLeak(omittedCursor)) {
+                requestReport(routes.getPathId(omittedCursor));
+                count++;
+            }
+        }
+        return count;
+    }
+
+    private void requestReport(int pathId) {
+        paths.setFlags(pathId, REPORT_DUE, true);
+        if (!paths.hasFlag(pathId, EVALUATING)) {
+            refresher.scheduleRetry(pathId);
         }
     }
 
@@ -361,6 +406,9 @@ public final class RouteTable extends PathSource {
         routes.releaseVerdictCounts();
         watcher.routeMemory.addUsage(-reportedBytes);
         completeReleases();
+        if (omittedCount > 0) {
+            addOmittedLeaks(-omittedCount, 0);
+        }
         if (leakCount > 0 || lapsedCount > 0 || isMarkedStale) {
             listener.onTableClose(leakCount);
         }
@@ -451,7 +499,7 @@ public final class RouteTable extends PathSource {
                 break;
             }
             boolean isRequested = !requestedRouteIds.isEmpty() && requestedRouteIds.remove(routes.getRouteId(route));
-            if (!isFirstResult && change == Change.REQUESTED_REPORTS && !isRequested) {
+            if (!isFirstResult && change == Change.REQUESTED_REPORTS && !isRequested && !routes.isOmitted(route)) {
                 continue;
             }
             if (keepsOldResult) {
@@ -473,21 +521,37 @@ public final class RouteTable extends PathSource {
     /** Reports what {@code result} means for the leak that a route has, or had with {@code oldCode}. */
     private void updateLeak(int route, int oldCode, Result result) {
         long routeId = routes.getRouteId(route);
+        boolean isOmitted = routes.isOmitted(route);
         if (result.leakProven) {
             lapsedCount -= ResultCodes.isLapsed(oldCode) ? 1 : 0;
-            startLeak(route, result, !ResultCodes.isLeak(oldCode));
+            boolean isNew = !ResultCodes.isLeak(oldCode);
+            leakCount += isNew ? 1 : 0;
+            // The listeners keep a record of each route that was reported, also while its leak has lapsed.
+            if ((!isOmitted && ResultCodes.isLeakOrLapse(oldCode)) || listener.acceptsLeak()) {
+                reportLeak(route, result, isNew);
+            } else if (isNew) {
+                routes.setOmitted(route, true);
+                addOmittedLeaks(1, 1);
+            }
         } else if (result.leakHeld) {
-            listener.onLeakHold(routeId);
+            if (!isOmitted) {
+                listener.onLeakHold(routeId);
+            }
         } else if (!refutesLeak(result, routes.getPathId(route))) {
             routes.setResultCode(route, routes.getResultCode(route) | ResultCodes.LAPSED);
             paths.setFlags(routes.getPathId(route), HAS_LAPSE, true);
             if (ResultCodes.isLeak(oldCode)) {
                 leakCount--;
                 lapsedCount++;
-                listener.onLeakEnd(routeId, true);
+                if (isOmitted) {
+                    addOmittedLeaks(-1, -1);
+                } else {
+                    listener.onLeakEnd(routeId, true);
+                }
             }
         } else {
-            endLeak(routeId, oldCode);
+            routes.setOmitted(route, false);
+            endLeak(routeId, oldCode | (isOmitted ? ResultCodes.OMITTED : 0));
         }
     }
 
@@ -533,6 +597,7 @@ public final class RouteTable extends PathSource {
                         leakHopHash,
                         LeakSummary.findCitedEnds(result),
                         VerdictRules.findLeakEnds(result)));
+        hasGrownByLeaks |= reportMemory() && watcher.routeMemory.isReserveExhausted();
         return hasSameLeakHops ? Change.DETAILS : Change.LEAK_HOPS;
     }
 
@@ -611,21 +676,35 @@ public final class RouteTable extends PathSource {
         return refusal;
     }
 
-    private void startLeak(int route, Result result, boolean isNew) {
+    private void addOmittedLeaks(int omittedDifference, int leakDifference) {
+        omittedCount += omittedDifference;
+        listener.onOmittedLeaks(omittedDifference, leakDifference);
+    }
+
+    private void reportLeak(int route, Result result, boolean isNew) {
+        if (routes.isOmitted(route) && !isNew) {
+            addOmittedLeaks(-1, 0);
+        }
+        routes.setOmitted(route, false);
         routes.loadPrefix(route, watcher.leakedRoute);
         paths.loadPath(routes.getPathId(route), watcher.leakedPath);
         watcher.leakedPath.storeUpdate(watcher.leakedRoute);
-        leakCount += isNew ? 1 : 0;
         listener.onLeakStart(routes.getRouteId(route), watcher.leakedRoute, result, isNew);
     }
 
     private void endLeak(long routeId, int oldCode) {
         if (ResultCodes.isLeak(oldCode)) {
             leakCount--;
-            listener.onLeakEnd(routeId, false);
+            if (ResultCodes.isOmitted(oldCode)) {
+                addOmittedLeaks(-1, -1);
+            } else {
+                listener.onLeakEnd(routeId, false);
+            }
         } else if (ResultCodes.isLapsed(oldCode)) {
             lapsedCount--;
-            listener.onLapseEnd(routeId);
+            if (!ResultCodes.isOmitted(oldCode)) {
+                listener.onLapseEnd(routeId);
+            }
         }
     }
 
@@ -678,15 +757,27 @@ public final class RouteTable extends PathSource {
     }
 
     private long countBytes() {
-        return paths.getByteCount() + routes.getByteCount() + BYTES_PER_LEAK * (leakCount + lapsedCount);
+        return FIXED_BYTES + paths.getByteCount() + routes.getByteCount();
     }
 
-    /** Only a compaction shrinks the arrays, so this reports only growth. */
-    private void reportMemory() {
+    /** The summary of a path's leak cannot be refused, so it may take the host's reserve. */
+    void abortIfPastReserve() {
+        boolean isPastReserve = !isClosed && hasGrownByLeaks && watcher.routeMemory.isReserveExhausted();
+        hasGrownByLeaks = false;
+        if (isPastReserve) {
+            abort("the leaks among " + routes.getSize() + " watched routes on " + paths.getPathCount()
+                    + " paths exceed the node's memory limit; give the node more memory, or watch fewer routes");
+        }
+    }
+
+    /** Only a compaction shrinks the arrays, so this reports only growth. Returns whether it has reported any. */
+    private boolean reportMemory() {
         long growthBytes = countBytes() - reportedBytes;
-        if (growthBytes >= MEMORY_REPORT_BYTES) {
+        boolean isDue = growthBytes >= Math.min(MEMORY_REPORT_BYTES, reportedBytes / MEMORY_REPORT_DIVISOR);
+        if (isDue) {
             watcher.routeMemory.addUsage(growthBytes);
             reportedBytes += growthBytes;
         }
+        return isDue;
     }
 }

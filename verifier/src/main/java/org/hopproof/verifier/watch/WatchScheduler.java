@@ -157,6 +157,11 @@ public final class WatchScheduler {
         }
     }
 
+    /** Returns whether the host's watched routes are at their memory limit, so that no table may be created. */
+    public boolean isMemoryExhausted() {
+        return routeMemory.isExhausted();
+    }
+
     private void scheduleTick() {
         if (!isTickScheduled && !tables.isEmpty()) {
             isTickScheduled = true;
@@ -175,6 +180,9 @@ public final class WatchScheduler {
             aspaRecords = newest;
         }
         abortLateTables();
+        if (routeMemory.isReserveExhausted()) {
+            List.copyOf(tables).forEach(RouteTable::abortIfPastReserve);
+        }
         long expiryWorkUnits = selectDueTables();
         long remainingWorkUnits = expiryWorkUnits;
         for (RouteTable table : dueTables) {

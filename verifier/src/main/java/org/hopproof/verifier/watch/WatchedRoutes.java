@@ -21,8 +21,10 @@ final class WatchedRoutes {
     private static final int NO_ROUTE = WatchedPaths.NO_ROUTE;
     private static final int NO_PATH = WatchedPaths.NO_PATH;
 
-    /** {@link #NO_PATH} in a free record. */
+    /** {@link #NO_PATH} in a free record. It may have {@link #OMITTED_FLAG}. */
     private static final int PATH_ID = 0;
+
+    private static final int OMITTED_FLAG = Integer.MIN_VALUE;
 
     /** Of a free sparse record, the position of the next free one. */
     private static final int NEXT = 1;
@@ -146,7 +148,7 @@ final class WatchedRoutes {
     }
 
     /**
-     * Adds a route on {@code pathId} that awaits its first result. Returns the result code of the route with the same
+     * Adds a route on {@code pathId} that awaits its first result. Returns the {@link #getLeakCode} of the route with the same
      * id that it replaced, or {@link ResultCodes#AWAITING}.
      */
     int putRoute(long routeId, int pathId, Update prefix) {
@@ -157,7 +159,7 @@ final class WatchedRoutes {
             route = allocateRoute(routeId);
         } else {
             oldPathId = getPathId(route);
-            oldCode = getResultCode(route);
+            oldCode = getLeakCode(route);
             unlinkRoute(route, routeId);
         }
         int next = paths.pushRoute(pathId, route);
@@ -181,13 +183,14 @@ final class WatchedRoutes {
         return oldCode;
     }
 
-    /** Returns the result code of the removed route, or {@link ResultCodes#AWAITING}. */
+    /** Returns the {@link #getLeakCode} of the removed route, or {@link ResultCodes#AWAITING}. */
     int removeRoute(long routeId) {
         int route = findRoute(routeId);
         if (route == NO_ROUTE) {
             return ResultCodes.AWAITING;
         }
         int pathId = getPathId(route);
+        int code = getLeakCode(route);
         unlinkRoute(route, routeId);
         write(route, PATH_ID, NO_PATH);
         if (isSparse(route)) {
@@ -198,7 +201,7 @@ final class WatchedRoutes {
             denseCount--;
         }
         paths.freeIfUnused(pathId);
-        return getResultCode(route);
+        return code;
     }
 
     /** Gives each route of {@code pathId} its first result. */
@@ -226,6 +229,31 @@ final class WatchedRoutes {
 
     int getResultCode(int route) {
         return read(route, STATE) & CODE_MASK;
+    }
+
+    /** Returns the result code, with {@link ResultCodes#OMITTED} if that applies. */
+    int getLeakCode(int route) {
+        return getResultCode(route) | (isOmitted(route) ? ResultCodes.OMITTED : 0);
+    }
+
+    boolean isOmitted(int route) {
+        return (read(route, PATH_ID) & OMITTED_FLAG) != 0;
+    }
+
+    void setOmitted(int route, boolean isOmitted) {
+        write(route, PATH_ID, getPathId(route) | (isOmitted ? OMITTED_FLAG : 0));
+    }
+
+    /** Returns a number above every route. */
+    int getEndRoute() {
+        return 2 * Math.max(dense.getEndIndex(), sparseEnd);
+    }
+
+    /** Returns whether {@code route}, which may be any number from 0, is a route with an omitted leak that has not lapsed. */
+    boolean hasOmittedLeak(int route) {
+        return (isSparse(route) ? route >> 1 < sparseEnd : dense.hasPage(route >> 1))
+                && isOmitted(route)
+                && ResultCodes.isLeak(getResultCode(route));
     }
 
     void setResultCode(int route, int resultCode) {
@@ -292,7 +320,7 @@ final class WatchedRoutes {
     /** Gives the routes of {@code pathId} that id, after the path has moved. */
     void movePath(int pathId) {
         for (int route = paths.getFirstRoute(pathId); route != NO_ROUTE; route = getNext(route)) {
-            write(route, PATH_ID, pathId);
+            write(route, PATH_ID, pathId | (read(route, PATH_ID) & OMITTED_FLAG));
         }
     }
 
@@ -445,7 +473,7 @@ final class WatchedRoutes {
 
     /** Returns {@link WatchedPaths#NO_PATH} for a free record. */
     int getPathId(int route) {
-        return read(route, PATH_ID);
+        return read(route, PATH_ID) & ~OMITTED_FLAG;
     }
 
     private long getSparseId(int position) {
