@@ -5,6 +5,7 @@ import static org.hopproof.prover.state.Ledgers.ALL_QUERIERS;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -41,6 +42,7 @@ import org.slf4j.LoggerFactory;
  * <ul>
  *   <li>A host has at most {@code p} pending, and postpones all questions that could add one at that count.
  *   <li>It admits such a question only while {@code spent + pending + 1 + (hosts - 1) * p <= limit}.
+ *   <li>The same holds for each querier, with the {@code p} of its own limit.
  *   <li>A limit below the number of hosts is paid by the first hosts only.
  * </ul>
  *
@@ -56,8 +58,12 @@ public final class SharedLimiter {
 
     /** One limit as this host applies it: {@code threshold} is the count at which it refuses. */
     private record Allowance(int threshold, int pendingLimit, boolean isPayer) {
+        static int computePendingLimit(int limit) {
+            return Math.max(1, Math.min(Ledgers.MAX_PENDING_COUNT, limit / PENDING_DIVISOR));
+        }
+
         static Allowance compute(int limit, int hostIndex, int hostCount) {
-            int pendingLimit = Math.max(1, Math.min(Ledgers.MAX_PENDING_COUNT, limit / PENDING_DIVISOR));
+            int pendingLimit = computePendingLimit(limit);
             int payerCount = Math.max(1, Math.min(hostCount, limit));
             return new Allowance(
                     limit - (payerCount - 1) * pendingLimit, pendingLimit, hostIndex >= 0 && hostIndex < payerCount);
@@ -77,6 +83,7 @@ public final class SharedLimiter {
     private NetworkState state = NetworkState.getDefaultInstance();
     private BudgetSettings limits = BudgetSettings.DEFAULT;
     private Allowance charges = new Allowance(0, 1, false);
+    private Allowance querierCharges = charges;
     private Allowance disclosures = charges;
     private Map<Integer, Long> refillEnds = Map.of();
     private long ledgerMillis;
@@ -94,6 +101,9 @@ public final class SharedLimiter {
 
     /** What questions without a token wait for while the host is at its limit of pending charges. */
     private volatile @Nullable CompletableFuture<?> postponement;
+
+    /** The same for the queriers that are at their own limit of pending charges. Never modified. */
+    private volatile Int2ObjectMap<CompletableFuture<?>> querierPostponements = new Int2ObjectOpenHashMap<>(0);
 
     /**
      * @param writer submits a change of the network's record, and must not block
@@ -125,6 +135,13 @@ public final class SharedLimiter {
             isRecordFull = isFull;
             limits = States.getLimits(state);
             charges = Allowance.compute(limits.computeChargeLimit(), hosts.indexOf(host), hosts.size());
+            int querierPendingLimit =
+                    Math.min(charges.pendingLimit, Allowance.computePendingLimit(limits.computeQuerierChargeLimit()));
+            int otherPayerCount = (limits.computeChargeLimit() - charges.threshold) / charges.pendingLimit;
+            querierCharges = new Allowance(
+                    limits.computeQuerierChargeLimit() - otherPayerCount * querierPendingLimit,
+                    querierPendingLimit,
+                    charges.isPayer);
             disclosures = Allowance.compute(
                     Objects.requireNonNullElse(limits.disclosureLimit(), 0), hosts.indexOf(host), hosts.size());
             refillEnds = Ledgers.mapRefillEnds(state.getLedger());
@@ -192,7 +209,7 @@ public final class SharedLimiter {
     /** Returns whether {@code querier} may ask without a token now. The subject plays no part. */
     private boolean checkOpen(int querier, Admission admission) {
         Refusal refusal = exhaustedQueriers.contains(querier) ? Refusal.BUDGET_EXCEEDED : sharedRefusal;
-        CompletableFuture<?> awaited = postponement;
+        CompletableFuture<?> awaited = querierPostponements.getOrDefault(querier, postponement);
         if (refusal != null) {
             admission.refusal = refusal;
         } else if (awaited != null) {
@@ -216,7 +233,7 @@ public final class SharedLimiter {
             } else if (!disclosures.isPayer || isOverdue(pendingDisclosures)) {
                 admission.refusal = Refusal.UNAVAILABLE;
             } else if (pendingDisclosures.size() >= disclosures.pendingLimit) {
-                admission.checkpoint = whenWritten(pendingDisclosures);
+                admission.checkpoint = whenWritten(pendingDisclosures.values());
                 admission.isPostponed = true;
             }
         }
@@ -264,9 +281,8 @@ public final class SharedLimiter {
         return pendingBySubject.values().stream().anyMatch(pending -> pending.written.isCompletedExceptionally());
     }
 
-    private static CompletableFuture<?> whenWritten(Int2ObjectMap<Pending> pendingBySubject) {
-        return CompletableFuture.anyOf(
-                pendingBySubject.values().stream().map(Pending::written).toArray(CompletableFuture<?>[]::new));
+    private static CompletableFuture<?> whenWritten(Collection<Pending> pending) {
+        return CompletableFuture.anyOf(pending.stream().map(Pending::written).toArray(CompletableFuture<?>[]::new));
     }
 
     private void refreshRefusals() {
@@ -275,15 +291,23 @@ public final class SharedLimiter {
         } else {
             sharedRefusal = !charges.isPayer || isOverdue(pendingCharges) ? Refusal.UNAVAILABLE : null;
         }
-        postponement = pendingCharges.size() >= charges.pendingLimit ? whenWritten(pendingCharges) : null;
+        postponement = pendingCharges.size() >= charges.pendingLimit ? whenWritten(pendingCharges.values()) : null;
+        Int2ObjectMap<CompletableFuture<?>> postponed = new Int2ObjectOpenHashMap<>(0);
+        pendingCharges.values().stream()
+                .collect(Collectors.groupingBy(Pending::querier))
+                .forEach((querier, pending) -> {
+                    if (pending.size() >= querierCharges.pendingLimit) {
+                        postponed.put((int) querier, whenWritten(pending));
+                    }
+                });
+        querierPostponements = postponed;
     }
 
-    /** A querier has the same reserve as all together, but always enough charges for the questions of one route. */
+    /** Despite its reserve, a querier always has enough charges for the questions of one route. */
     private int computeThreshold(int bucket) {
-        int reserve = limits.computeChargeLimit() - charges.threshold;
         return bucket == ALL_QUERIERS
                 ? charges.threshold
-                : Math.max(BudgetSettings.MIN_CHARGE_LIMIT, limits.computeQuerierChargeLimit() - reserve);
+                : Math.max(BudgetSettings.MIN_CHARGE_LIMIT, querierCharges.threshold);
     }
 
     private boolean isExhausted(int bucket) {
