@@ -51,6 +51,7 @@ the [manual](../docs/README.md) describes the present.
 - [earlier-releases](earlier-releases.md): Why daemons no longer talk to earlier ones, how they refuse them, and the feature level.
 - [head-reads](head-reads.md): Read keys against a TLS tunnel, the simulation, four reconnection storms, and snapshots off the Raft thread.
 - [federation-bench](federation-bench.md): 100,000 separate hosts: light hosts, the collapse of a general start and its fixes, and the goals.
+- [log-transfers](log-transfers.md): Large messages between replicas.
 
 ## Relays and transport
 
@@ -105,6 +106,7 @@ the [manual](../docs/README.md) describes the present.
 - [fixed-warm-up](fixed-warm-up.md): A warm-up that compiles the same methods on a slow machine.
 - [node-start](node-start.md): A warm-up of fixed size, and the JVM's cache.
 - [stated-role](stated-role.md): A stated role alone decides `leak_proven`, and `audit` does not trust it.
+- [leak-end](leak-end.md): One rule for the end of a leak.
 
 ## Routers and interfaces
 
@@ -127,6 +129,7 @@ the [manual](../docs/README.md) describes the present.
 - [router-tables](router-tables.md): BGP and BMP decode each set of attributes once; 3,000 sessions; TCP-MD5 and the reload.
 - [router-loop](router-loop.md): Strict mode on a second loop; why one session is slower than in 0.4.0, and why BMP was reset at 20,000,000 routes.
 - [import-filters](import-filters.md): Facts over RTR and generated filters in place of rejections; what FRR, BIRD and OpenBGPD did.
+- [filter-repair](filter-repair.md): The watcher compares the router with its filter.
 
 ## Tests and measurements
 
@@ -159,9 +162,11 @@ the [manual](../docs/README.md) describes the present.
 - [testing-record-and-format-2](testing-record-and-format-2.md): Faults on real processes, a review of format 2 and the reports, and which changed tests are as strict.
 - [testing-last-changes](testing-last-changes.md): Why the promise check missed deadlines, a false accusation that its new check of reports found, an upgrade of a running federation, and a review of changed fault tests.
 - [testing-relays-holds-and-failover](testing-relays-holds-and-failover.md): Lying relays, holds and saved answers in the promise check, two regressions that only old reproductions found, and a review of reports.
+- [open-bugs](open-bugs.md): Open bugs that models found in 0.6.0.
 
 ## Bugs
 
+- [abandoned-change-overwrites](bug-abandoned-change-overwrites.md): A change that timed out at a paused host overwrote a later one.
 - [acknowledged-epoch-not-repeated](bug-acknowledged-epoch-not-repeated.md): A host that was killed just after acknowledging an epoch did not repeat it after a forced recovery.
 - [admission-file-has-retired-keys](bug-admission-file-has-retired-keys.md): `admission.json` kept the retired keys after `rotate keys`, and the documented remedy admitted them again.
 - [aggregate-covers-link-local-route](bug-aggregate-covers-link-local-route.md): An `as-set` aggregate without its route map was withdrawn or rejected if it covered a route with the next hop `::` (partly open).
@@ -180,12 +185,15 @@ the [manual](../docs/README.md) describes the present.
 - [answer-token-outlives-key](bug-answer-token-outlives-key.md): An old link token kept proving a peering after its overlap, through an answer token.
 - [as-set-aggregate](bug-as-set-aggregate.md): In FRR, rejecting a more specific prefix withdrew the router's whole `as-set` aggregate (partly open).
 - [as0-in-table-row](bug-as0-in-table-row.md): A table row whose path has AS 0 second was shortened, and became `valid`.
+- [as4-path-first-as](bug-as4-path-first-as.md): A customer passed BIRD's check of the first AS with AS4_PATH.
+- [asdot-filter](bug-asdot-filter.md): With asdot, FRR's filter denied exempt routes and missed leaks.
 - [aspa-interrupted-download](bug-aspa-interrupted-download.md): One interrupted ASPA download pinned the old records until the validator's tag changed.
 - [aspa-record-of-new-member](bug-aspa-record-of-new-member.md): A public ASPA record kept rejecting a new member's route if the same sync also brought a revocation.
 - [aspa-unchanged-tag](bug-aspa-unchanged-tag.md): A healthy validator's ASPA records went stale while its payload did not change.
 - [audit-ineffective-block](bug-audit-ineffective-block.md): `audit` accepted an appended empty block or a replayed listing, which no replica would store.
 - [audit-single-as](bug-audit-single-as.md): `audit` failed true evidence of an observed path of one AS.
 - [audit-unproven-claims](bug-audit-unproven-claims.md): `audit` confirmed edited evidence and named an innocent leaker, and failed some true evidence.
+- [backlog-livelock](bug-backlog-livelock.md): Three running replicas of five never committed again if one had a backlog of 13 MB on a link of 10 Mbit/s.
 - [backup-before-join-stops-enforcement](bug-backup-before-join-stops-enforcement.md): A backup from between `standby add` and the join restores without enforcement, although no host ran 0.3.0.
 - [backup-before-standby-refills-budget](bug-backup-before-standby-refills-budget.md): A backup from before `standby add` refilled what the standby had paid.
 - [backup-before-upgrade-not-marked-restored](bug-backup-before-upgrade-not-marked-restored.md): A committer's backup of 0.3.0 stayed `catching_up` after `standby remove`, or let earlier customers replace a later policy.
@@ -196,9 +204,11 @@ the [manual](../docs/README.md) describes the present.
 - [backup-passphrase-changes](bug-backup-passphrase-changes.md): After a restore, `backup` drew a new passphrase without saying so.
 - [behind-host-disables-sealing](bug-behind-host-disables-sealing.md): `policy set` on a host that was only behind turned sealing off and dropped the provider claim.
 - [behind-standby-refuses-all-lists](bug-behind-standby-refuses-all-lists.md): With every host behind, a standby refused the policy with all three lists that its status asked for.
+- [bird-misses-change-during-check](bug-bird-misses-change-during-check.md): BIRD 3 missed a change of the facts during a check.
 - [bird-reused-route-id](bug-bird-reused-route-id.md): BIRD 3.1.8 can keep a rejected leak in the kernel until its next scan, for up to 10 s (open).
 - [bird-route-type](bug-bird-route-type.md): BIRD's routes were refused after the route type `prohibited` or `recursive`.
 - [blocked-committer](bug-blocked-committer.md): A host whose disk failed or hung ignored blocks, rotations, new epochs and its own removal, while it reported healthy.
+- [bmp-community-ends-hold](bug-bmp-community-ends-hold.md): A new community ended a hold over BMP, and a release ended incidents.
 - [bmp-confederation-internal-peer](bug-bmp-confederation-internal-peer.md): Over BMP, an iBGP peer in a confederation was taken for a route server.
 - [bmp-equal-path](bug-bmp-equal-path.md): Over BMP from GoBGP, a second path with the same AS path ended a leak that the router still had.
 - [bmp-half-open-session](bug-bmp-half-open-session.md): After a BMP router's power loss, its old leaks stayed listed.
@@ -214,6 +224,7 @@ the [manual](../docs/README.md) describes the present.
 - [brief-delay-pins-detour](bug-brief-delay-pins-detour.md): One second of delay kept a prover's questions on a slower route for 30 s.
 - [bundle-offer-dropped](bug-bundle-offer-dropped.md): After a `move`, `status` reported the bundle on none of its relays, although both held it.
 - [cache-growth-exhausts-heap](bug-cache-growth-exhausts-heap.md): One client's announcements ended a node with a small heap in `OutOfMemoryError`.
+- [changed-limit-rescales-ledger](bug-changed-limit-rescales-ledger.md): A raised `guess_limit` stayed exhausted, and a lowered one answered past itself.
 - [client-close-in-callback](bug-client-close-in-callback.md): `VerifyClient.close` threw in a future's callback, and no later call stopped the client's thread.
 - [client-close-race](bug-client-close-race.md): A `VerifyClient` future never completed if another thread closed the client.
 - [client-cross-close](bug-client-cross-close.md): Two `VerifyClient`s whose callbacks closed each other deadlocked.
@@ -222,6 +233,8 @@ the [manual](../docs/README.md) describes the present.
 - [client-rejects-new-fields](bug-client-rejects-new-fields.md): The command line failed against a node of a later version.
 - [client-stays-on-forked-replica](bug-client-stays-on-forked-replica.md): A host stayed on a replica that led alone from an old image, although the majority had the log.
 - [clock-postpones-refresh](bug-clock-postpones-refresh.md): A commit under a clock that was far ahead postponed the sealing of new customers.
+- [closed-loop-stack-overflow](bug-closed-loop-stack-overflow.md): A program that sent from `onResult` never learned that its node had died.
+- [command-undoes-refill](bug-command-undoes-refill.md): A command beside a running node took back the budget's refill.
 - [concurrent-edits-fail-more-often](bug-concurrent-edits-fail-more-often.md): Most of a burst of policy edits at three hosts failed.
 - [concurrent-first-changes](bug-concurrent-first-changes.md): Of two concurrent first changes of a policy, the second erased the list that it omitted.
 - [confederation-alternative](bug-confederation-alternative.md): In a confederation, another member's route was returned as the router's own eBGP route.
@@ -238,10 +251,15 @@ the [manual](../docs/README.md) describes the present.
 - [damaged-history-blocks](bug-damaged-history-blocks.md): One damaged block on each replica, at different heights, lost all later history.
 - [damaged-history-index](bug-damaged-history-index.md): `force-recovery` blamed an intact `history.log` for a damaged `history.index`.
 - [damaged-incident](bug-damaged-incident.md): One flipped bit in `incidents.db` kept the node from starting.
+- [damaged-wal-length](bug-damaged-wal-length.md): `log resume` lost acknowledged changes if a record's length in `raft.wal` was damaged.
 - [dampened-alternative](bug-dampened-alternative.md): With FRR's `bgp dampening`, a prefix with a leak uses a suppressed route, even after its withdrawal (open).
 - [dead-threads](bug-dead-threads.md): A thread or periodic task that failed stayed dead, often without a log line and with a healthy status.
 - [deferred-request-blocks-removal](bug-deferred-request-blocks-removal.md): A deferred request at an excluded standby blocked the removal of its lost committer.
+- [denied-leak-captures-next-hop](bug-denied-leak-captures-next-hop.md): In BIRD, a denied leak took the traffic of valid iBGP routes.
+- [denied-route-disables-limit](bug-denied-route-disables-limit.md): A denied default route switched off the limit.
 - [departed-account-passes-for-current](bug-departed-account-passes-for-current.md): Moving back to a host whose networks had left one after the other refilled the budget of the first.
+- [departed-network-blocks-upgrade](bug-departed-network-blocks-upgrade.md): A host that one network had left never finished its upgrade.
+- [departed-network-needs-replicas](bug-departed-network-needs-replicas.md): A departed network made a host depend on its own path to the replicas.
 - [descriptor-exhaustion](bug-descriptor-exhaustion.md): A few seconds without file descriptors stopped log syncs and replication until a restart.
 - [detour-outlasts-its-lead](bug-detour-outlasts-its-lead.md): One second of delay kept a prover's questions for 30 s on a route that was less than 30 ms slower.
 - [disclosure-counts-at-each-host](bug-disclosure-counts-at-each-host.md): A neighbor that two hosts disclose counts twice towards `disclosure_limit`.
@@ -252,13 +270,17 @@ the [manual](../docs/README.md) describes the present.
 - [dns-timeouts-block-connections](bug-dns-timeouts-block-connections.md): DNS timeouts of a few relays kept a process from opening any connection.
 - [download-never-ends](bug-download-never-ends.md): A relay never got a bundle whose download had once timed out.
 - [dual-stack-name](bug-dual-stack-name.md): An IPv6-only machine could not connect to a name that also has an IPv4 address.
+- [dump-probe-guesses](bug-dump-probe-guesses.md): `verify` read a dump of one's own router as a collector's, and called its leaks `valid`.
+- [dump-without-peer-asns](bug-dump-without-peer-asns.md): A collector's dump with peers of AS 0 gave false leaks.
 - [earlier-lost-epoch-replaces-later](bug-earlier-lost-epoch-replaces-later.md): After a failover and a forced recovery, an earlier lost epoch replaced the later one, and kept its customers.
 - [earlier-mode-wins](bug-earlier-mode-wins.md): An earlier `enforce` on another host overrode a later acknowledged `report-only`.
 - [early-mode-hides-failed-fetch](bug-early-mode-hides-failed-fetch.md): An `enforcement mode` during a `move` hid the failure of the final fetch, so a later mode of a standby of 0.3.0 was silently lost.
 - [early-replacement-stays-ledger-lost](bug-early-replacement-stays-ledger-lost.md): A replacement standby beside a host of 0.3.0 stayed `ledger_lost` if it joined before the removal.
 - [early-replica-list](bug-early-replica-list.md): Hosts and the operator abandoned the running voters as soon as a new replica list was published.
+- [early-routes-discard-saved-answers](bug-early-routes-discard-saved-answers.md): Routes that arrived before the first sync discarded their saved answers.
 - [early-verdict-expiry](bug-early-verdict-expiry.md): Beside a large table, a proven leak whose refresh failed was dropped after 2 s in place of 23 s.
 - [eased-tests](bug-eased-tests.md): Several tests had been eased when the code that they cover was rewritten.
+- [election-slow-disks](bug-election-slow-disks.md): With syncs of over a second at the voters, no election ever ended.
 - [empty-configuration](bug-empty-configuration.md): An empty `node.toml` loaded as the defaults, which dropped its privacy limits.
 - [empty-list-argument](bug-empty-list-argument.md): `policy set --providers ""`, as from an unset shell variable, emptied the list.
 - [empty-path-aggregate-tokens](bug-empty-path-aggregate-tokens.md): An aggregate whose own map emptied its AS path disclosed the link tokens of its routes.
@@ -273,6 +295,8 @@ the [manual](../docs/README.md) describes the present.
 - [evidence-misses-prepended-path](bug-evidence-misses-prepended-path.md): A request for a listed leak's evidence missed its link tokens if the path had prepends.
 - [evidence-waits-for-hung-disk](bug-evidence-waits-for-hung-disk.md): With a hung disk, each `verify?evidence=true` without communities took 2 s.
 - [exemption-test-deadline](bug-exemption-test-deadline.md): A test had to observe every router within an exemption of 20 s.
+- [expired-aspa-ends-incident](bug-expired-aspa-ends-incident.md): An incident ended when the ASPA record of its proof expired.
+- [expired-tokens-unreported](bug-expired-tokens-unreported.md): Nothing reported expired link tokens.
 - [failed-change-outranks-later-customers](bug-failed-change-outranks-later-customers.md): After a failover and a forced recovery, a failed change of providers is committed although a change of customers followed it.
 - [failed-change-outranks-sealing-change](bug-failed-change-outranks-sealing-change.md): After a failover and a forced recovery, a failed change of providers is committed in place of a later change of sealing.
 - [failed-change-returns-after-rejoin](bug-failed-change-returns-after-rejoin.md): A failed change replaced a later acknowledged policy when the committer rejoined from an empty disk.
@@ -281,8 +305,13 @@ the [manual](../docs/README.md) describes the present.
 - [failed-rotation-overwrites-profile](bug-failed-rotation-overwrites-profile.md): A `rotate credential` that failed had already replaced the only copy of the working credential.
 - [failed-starts-stop-standby](bug-failed-starts-stop-standby.md): Two failed starts of the committer stopped its healthy standby.
 - [failed-write-snapshot](bug-failed-write-snapshot.md): One failed write at a snapshot index dropped an acknowledged commitment on that replica, and forked the log.
+- [failover-client-lacks-stale-mark](bug-failover-client-lacks-stale-mark.md): `FailoverClient` never asked for the stale mark.
+- [failover-drops-proven-leak](bug-failover-drops-proven-leak.md): `FailoverClient` gave up a proven leak for a result that lacked an answer.
+- [failover-timeout-ends-hold](bug-failover-timeout-ends-hold.md): `FailoverClient` withdrew a held leak after a timeout.
 - [fetched-exclusion-trusts-old-standby](bug-fetched-exclusion-trusts-old-standby.md): After its committer's removal, an excluded standby trusted an excluded standby of 0.3.0, and dropped a change of customers.
 - [fetching-standby-shown-as-current](bug-fetching-standby-shown-as-current.md): An excluded standby that kept up by fetching showed itself as `current`, although it stops with its committer.
+- [filter-hides-malformed-route](bug-filter-hides-malformed-route.md): Nothing reported a malformed path at a filtering router.
+- [filter-outlives-watcher](bug-filter-outlives-watcher.md): A filter outlived its watcher.
 - [final-fetch-ends-loss-early](bug-final-fetch-ends-loss-early.md): With three hosts, a move trusted its enforcement settings before it had called the standby of 0.3.0.
 - [final-peer-claims](bug-final-peer-claims.md): Peer claims that did not open were final for their epochs, so `open_peerings` and a late key never reached a verifier that had seen the peering.
 - [first-as-unchecked](bug-first-as-unchecked.md): The first AS was unchecked in one-line collector JSON, and in collector records over the HTTP API.
@@ -291,10 +320,17 @@ the [manual](../docs/README.md) describes the present.
 - [forced-recovery-damaged-block](bug-forced-recovery-damaged-block.md): A forced recovery from `history.log` dropped every block after a damaged one.
 - [forced-recovery-history](bug-forced-recovery-history.md): `force-recovery` erased the whole history if that was longer than the readable `raft.wal`.
 - [forced-term-from-history](bug-forced-term-from-history.md): A forced recovery from `history.log` alone could be replaced by a stale replica's log.
+- [forged-denial-tag](bug-forged-denial-tag.md): Over BMP, a leaker could make the node list its leak as rejected.
 - [forged-rejection-mark](bug-forged-rejection-mark.md): A neighbor's community `65535:7908` made FRR announce a `local-AS` aggregate.
+- [forged-token-erases-remembered](bug-forged-token-erases-remembered.md): One forged token erased the remembered one.
 - [former-neighbors-leave-bundle](bug-former-neighbors-leave-bundle.md): Switching sealing off and on dropped former neighbors from the bundle.
+- [frr-bmp-crash](bug-frr-bmp-crash.md): One UPDATE of about 65,500 bytes crashed FRR's bgpd.
 - [frr-graceful-restart](bug-frr-graceful-restart.md): FRR's graceful restart can keep a withdrawn leak in the kernel, or defer route selection for 360 s (open).
+- [frr-kept-routes-stall](bug-frr-kept-routes-stall.md): Thousands of kept routes blocked FRR 8's filter.
 - [frr-lost-routes](bug-frr-lost-routes.md): A burst of leaks, or a graceful restart, made FRR lose valid routes.
+- [frr-new-next-hop](bug-frr-new-next-hop.md): FRR 8 never showed the node a leak with a new next hop.
+- [frr-reload-replaces-filter](bug-frr-reload-replaces-filter.md): A reload of FRR's configuration replaced the filter.
+- [frr-stale-route-displaced](bug-frr-stale-route-displaced.md): In FRR, a denied leak displaced a valid route with LLGR_STALE.
 - [full-disk-advises-restore](bug-full-disk-advises-restore.md): A full temporary directory was reported as a damaged store, with the advice to replace it.
 - [full-standby-fails-customer-change](bug-full-standby-fails-customer-change.md): A standby's full disk failed a change of customers that was in effect, and that standby kept the old list.
 - [generation-persists-beside-older-host](bug-generation-persists-beside-older-host.md): After a forced recovery, one change while an upgraded host was down made a host of 0.3.0 lose later changes.
@@ -305,17 +341,24 @@ the [manual](../docs/README.md) describes the present.
 - [host-key-rotation-drops-changes](bug-host-key-rotation-drops-changes.md): Rotating one host's key dropped the changes that its partner had acknowledged meanwhile.
 - [hostile-relay-test-captures-probe](bug-hostile-relay-test-captures-probe.md): A test of a hostile relay could capture a probe in place of its question.
 - [http-uses-first-address](bug-http-uses-first-address.md): An IPv6-only node never reaches an ASPA source whose name also has an IPv4 address.
+- [hung-disk-freezes-filter](bug-hung-disk-freezes-filter.md): A hung disk froze the import filter.
+- [idle-client-keeps-incident-unknown](bug-idle-client-keeps-incident-unknown.md): An incident stayed `unknown` although its stream client had reconnected.
+- [incident-history-exhausts-heap](bug-incident-history-exhausts-heap.md): The history of incidents exhausted the heap, and kept a node from starting.
 - [incident-save-limit](bug-incident-save-limit.md): At most 500 incidents a second were saved, so a crash lost incidents that had been listed.
 - [inherited-prefix](bug-inherited-prefix.md): A route in the output of Junos or BIRD could be reported under the previous route's prefix.
 - [init-advises-deleting-node](bug-init-advises-deleting-node.md): `init` advised deleting a complete node whose data was in another directory.
+- [initial-policy-after-readmission](bug-initial-policy-after-readmission.md): The policy of init was never committed after a readmission.
 - [internal-alias-ignored](bug-internal-alias-ignored.md): In FRR a leak removed a valid IPv4 route from an IPv6 iBGP session, despite its alias.
 - [internal-alias-reflected](bug-internal-alias-reflected.md): FRR 8 reflects the next hop alias of an iBGP session, so its other clients lose the valid route of a prefix with a leak (open).
 - [interrupted-replacement](bug-interrupted-replacement.md): A replacement never completed if the leader changed while only the new replica had the entry that adds it.
+- [ixf-export-forms](bug-ixf-export-forms.md): `policy learn-peers` misread four forms of IX-F export.
 - [key-rotation-exempts-other-peerings](bug-key-rotation-exempts-other-peerings.md): The promise checker excused an unproven peering on any path through a network that was rotating its keys.
 - [key-rotation-takes-back-departed-network](bug-key-rotation-takes-back-departed-network.md): Rotating a host's key took back a network that had moved away.
 - [killed-init-advice](bug-killed-init-advice.md): After an interrupted `init`, its repetition only advised another directory.
 - [killed-rejoin-trusts-empty-settings](bug-killed-rejoin-trusts-empty-settings.md): A rejoin that was killed after it had created the store took empty enforcement settings for current.
 - [lagging-follower](bug-lagging-follower.md): A lagging follower stopped the log for one round trip for each entry that it lacked.
+- [large-filter-emptied](bug-large-filter-emptied.md): A leak of a full table emptied OpenBGPD's filter.
+- [large-settings-block-import](bug-large-settings-block-import.md): Exemptions past 1 MiB left an upgraded node starting.
 - [late-append-after-old-disk](bug-late-append-after-old-disk.md): An append from before a restart on an old disk replaced a later acknowledged policy.
 - [late-fetch-undoes-mode](bug-late-fetch-undoes-mode.md): After a `move`, a failed second fetch of the enforcement settings suspended the mode that the operator had just set.
 - [late-first-charge](bug-late-first-charge.md): The collusion benchmark counted a subject's late first charge as a second one.
@@ -328,6 +371,7 @@ the [manual](../docs/README.md) describes the present.
 - [late-prover-hides-leak](bug-late-prover-hides-leak.md): A late prover on a path kept the verifier from asking the healthy networks that prove its leak.
 - [late-prover-narrows-admission](bug-late-prover-narrows-admission.md): One late prover could narrow the admission window for all provers of an event loop.
 - [late-prover-starves-healthy-ones](bug-late-prover-starves-healthy-ones.md): Late provers made a verifier refuse half of the routes that healthy networks decide.
+- [late-result-of-replaced-route](bug-late-result-of-replaced-route.md): The Java client reported a replaced route's `valid` for the leak that replaced it.
 - [late-retraction](bug-late-retraction.md): In a large table with a stopped node on the paths, an outdated `leak_proven` lasted 38 s.
 - [late-window-recovery](bug-late-window-recovery.md): After a round trip grows by 35 ms with jitter, the lookup window collapsed late, and lost 22% in the fourth second.
 - [leak-covers-node-address](bug-leak-covers-node-address.md): A leak of the node's own subnet cut the router off from its node, and so ended enforcement.
@@ -338,6 +382,7 @@ the [manual](../docs/README.md) describes the present.
 - [log-commands-test-races-election](bug-log-commands-test-races-election.md): `LogCommandsTest` failed if its single sync fell into the election after `log replace`.
 - [log-outage-charges-both-hosts](bug-log-outage-charges-both-hosts.md): A log outage makes two hosts pay for one subject, if the standby runs 0.3.0 or the first host loses its disk.
 - [log-sync-gap](bug-log-sync-gap.md): On 2 cores a node once had no log sync for 30 s, and the cause is unknown.
+- [long-timeout-delays-disconnect](bug-long-timeout-delays-disconnect.md): A long request timeout kept a paused node's verdicts.
 - [longer-route-holds-window](bug-longer-route-holds-window.md): A round trip that grew by 35 to 60 ms held lookups at a quarter of their rate until the load paused.
 - [lookup-blocks-api](bug-lookup-blocks-api.md): Four bad look-ups with the router credential blocked the operator's API for minutes.
 - [lookup-hits-spend-claim-rounds](bug-lookup-hits-spend-claim-rounds.md): A route over a peering was `unknown (timeout)` at once, despite its tokens, if other routes' lookups of that link hit meanwhile.
@@ -345,8 +390,11 @@ the [manual](../docs/README.md) describes the present.
 - [lost-epoch-undoes-sealing-change](bug-lost-epoch-undoes-sealing-change.md): After a failover and a forced recovery, an earlier lost epoch undoes a change of sealing.
 - [lost-fence-outranks-later-customers](bug-lost-fence-outranks-later-customers.md): After a forced recovery, an earlier list of customers or a lost policy replaced a later acknowledged change.
 - [lost-listing](bug-lost-listing.md): After a forced recovery that lost a listing, no member could change its policy.
+- [lost-races-block-epochs](bug-lost-races-block-epochs.md): Two lost races blocked every change of providers and peers for 60 s.
 - [lost-replica-revision-outranks-later-customers](bug-lost-replica-revision-outranks-later-customers.md): If a forced recovery also lost a `log replace`, earlier customers could replace those of a later `policy set`.
+- [many-passwords-break-reload](bug-many-passwords-break-reload.md): A reload with many passwords failed halfway.
 - [mass-expiry-before-23-seconds](bug-mass-expiry-before-23-seconds.md): When the refresh of many paths failed at once, verdicts turned `unknown` before 23 s, or outlasted the 30 s.
+- [mass-leak-exhausts-heap](bug-mass-leak-exhausts-heap.md): One policy change that made a full table leak exhausted the heap.
 - [matching-med-aggregate](bug-matching-med-aggregate.md): In FRR one rejection withdrew an aggregate with `matching-MED-only`.
 - [miscompiled-peer-lock](bug-miscompiled-peer-lock.md): Java 17 with default options miscompiled a loop, so light hosts committed wrong peer locks.
 - [missed-replacement](bug-missed-replacement.md): A replica that was down during `log replace` denied the new replicas.
@@ -382,13 +430,19 @@ the [manual](../docs/README.md) describes the present.
 - [old-disk-single-voter](bug-old-disk-single-voter.md): An old disk from a time with one voter made a second leader.
 - [old-disk-trusts-excluded-standby](bug-old-disk-trusts-excluded-standby.md): A committer on an old disk or backup could take an excluded standby for current, and lose acknowledged changes of customers.
 - [old-disk-undoes-reset](bug-old-disk-undoes-reset.md): An old disk undid a budget reset for a querier, despite a current copy of the ledger.
+- [old-lab-unreadable](bug-old-lab-unreadable.md): A lab of 0.4.0 could be neither shown nor stopped.
 - [old-standby-confirms-excluded-host](bug-old-standby-confirms-excluded-host.md): A standby of 0.3.0 kept an excluded, upgraded standby deciding routes from replaced customers.
 - [older-third-host-disables-generation](bug-older-third-host-disables-generation.md): Beside a third host of 0.3.0, earlier customers can replace a later policy between two upgraded hosts after a forced recovery.
 - [one-querier-closes-replaced-budget](bug-one-querier-closes-replaced-budget.md): After a failed host of two is replaced, one querier can exhaust the first host's share for all.
 - [one-querier-closes-shared-budget](bug-one-querier-closes-shared-budget.md): With a standby, one querier within its own limit exhausted the budget for all others.
+- [openbgpd-8](bug-openbgpd-8.md): OpenBGPD 8.8 refused both shipped configurations.
+- [openbgpd-denies-valid-route](bug-openbgpd-denies-valid-route.md): OpenBGPD's filter denied a valid route (partly open).
+- [openbgpd-forged-token](bug-openbgpd-forged-token.md): OpenBGPD passed on forged link tokens.
+- [openbgpd-misses-last-reload](bug-openbgpd-misses-last-reload.md): OpenBGPD missed the last reload.
 - [other-members-aggregate](bug-other-members-aggregate.md): Another confederation member's `as-set` aggregate made a router flap a leak without end.
 - [overlap-bundle-exceeds-relay-limit](bug-overlap-bundle-exceeds-relay-limit.md): A rotation with an overlap could take a network's whole bundle off the relays.
 - [overlap-opens-no-sealed-answer](bug-overlap-opens-no-sealed-answer.md): During the overlap of a token rotation, the previous tokens opened no sealed answer.
+- [overload-ends-holds](bug-overload-ends-holds.md): A table that was repeated during a log outage lost its holds.
 - [oversized-aggregate-withdrawn](bug-oversized-aggregate-withdrawn.md): A rejection withdrew an aggregate without `HOPPROOF-AGGREGATE` that had inherited thousands of link tokens.
 - [oversized-route](bug-oversized-route.md): In FRR, a leak in an UPDATE of about 65,485 bytes or more stays in use (open).
 - [page-covering-exemption](bug-page-covering-exemption.md): The page gave no hint that the exemption of a covering prefix matches nothing.
@@ -409,7 +463,9 @@ the [manual](../docs/README.md) describes the present.
 - [page-unknown-as-none](bug-page-unknown-as-none.md): The page showed lists that it had not loaded as empty, and leaks with a lapsed proof as ended.
 - [paging-moved-routes](bug-paging-moved-routes.md): Paging skipped leaking routes that moved to another incident between two pages.
 - [partial-listing](bug-partial-listing.md): `list-asns` past the limit failed, but had permanently listed a part of its ASNs.
+- [password-in-error-message](bug-password-in-error-message.md): A mistake in `passwords` printed the password.
 - [pasted-rejection](bug-pasted-rejection.md): BIRD's listing of a rejected prefix was refused as holding two routes.
+- [pause-suspends-filter-limit](bug-pause-suspends-filter-limit.md): A pause of the node suspended the limit of filters.
 - [pending-repetition-shows-half-change](bug-pending-repetition-shows-half-change.md): While a lost epoch was being repeated, hosts used its customers with the earlier providers.
 - [poisoned-path-exemption](bug-poisoned-path-exemption.md): `enforcement exempt --leaker` did not match the network that an incident names for a poisoned path.
 - [policy-set-commits-lost-policy](bug-policy-set-commits-lost-policy.md): `policy set` at a standby with a lost epoch first committed the lost policy.
@@ -424,12 +480,16 @@ the [manual](../docs/README.md) describes the present.
 - [readmission-accepts-old-secrets](bug-readmission-accepts-old-secrets.md): After a second admission or a forced recovery, old disks and removed hosts counted as current.
 - [readmission-enables-sealing](bug-readmission-enables-sealing.md): A second admission undid `sealing disable`.
 - [readmission-revives-first-secrets](bug-readmission-revives-first-secrets.md): After a second admission, an old disk with a network's first secrets kept the network.
+- [readmission-with-replaced-keys](bug-readmission-with-replaced-keys.md): An admission with replaced keys deleted the record.
+- [readmitted-network-imports-old-standby](bug-readmitted-network-imports-old-standby.md): After a readmission, an outdated standby imported first.
 - [reads-ignore-standby](bug-reads-ignore-standby.md): With two profiles, `verify`, `routes`, `incidents` and `enforcement show` stayed on a first host that lacked the log.
 - [ready-before-warm](bug-ready-before-warm.md): A node reported itself ready about 20 s before it could meet deadlines, and drew routers from a warm standby.
+- [reboot-hides-new-session](bug-reboot-hides-new-session.md): A quick reboot left a router without its filter.
 - [recommit-unlists-leaks](bug-recommit-unlists-leaks.md): An unrelated policy change unlisted leaks for good, and ended their incidents, although the index was below its limit.
 - [reconnection-without-backoff](bug-reconnection-without-backoff.md): Relays and hosts redialed a failing relay every 200 ms, each time with a TLS handshake.
 - [recovered-standby-waits-for-first-host](bug-recovered-standby-waits-for-first-host.md): After a forced recovery, the standby of a network without a policy waited without end for its lost first host.
 - [recovery-commits-first-policy](bug-recovery-commits-first-policy.md): After a forced recovery that lost all epochs of a network, its host committed the policy of `init` again.
+- [recovery-key-before-first-start](bug-recovery-key-before-first-start.md): The recovery key does not restore a network whose node has never run.
 - [recovery-repeats-change-voided-by-rejoin](bug-recovery-repeats-change-voided-by-rejoin.md): A forced recovery committed the providers of a change that a restore or a rejoin had voided.
 - [recovery-revives-lost-policy](bug-recovery-revives-lost-policy.md): A policy that a forced recovery had lost replaced a later acknowledged one.
 - [recovery-splits-change](bug-recovery-splits-change.md): A forced recovery undid the providers of an acknowledged change, and kept its customers.
@@ -438,6 +498,7 @@ the [manual](../docs/README.md) describes the present.
 - [recurring-delay-ends-detour](bug-recurring-delay-ends-detour.md): Brief delays that recur on one route cause timeouts each time, although another route is healthy.
 - [refund-before-checkpoint](bug-refund-before-checkpoint.md): A standby was refunded for a charge that the other host could still lose to an old disk.
 - [refused-expiring-bundle-not-fetched](bug-refused-expiring-bundle-not-fetched.md): A relay did not fetch the previous tokens' answers that it had once refused, though it had spare memory again.
+- [refused-route-index-uncounted](bug-refused-route-index-uncounted.md): The index of refused routes was not counted.
 - [refused-route-never-verified](bug-refused-route-never-verified.md): A router's route that was refused at the limit of watched routes was never verified again (partly open).
 - [refused-routes-close-session](bug-refused-routes-close-session.md): Past the limit of watched routes, a BMP session was closed again and again.
 - [rejection-announced](bug-rejection-announced.md): FRR announced a rejection inside an `as-set` aggregate as the network's own route.
@@ -445,6 +506,8 @@ the [manual](../docs/README.md) describes the present.
 - [rejoin-names-removed-hosts](bug-rejoin-names-removed-hosts.md): A host with an empty disk waited for ever if its `rejoin.json` named only removed hosts.
 - [rejoin-waits-for-unshared-network](bug-rejoin-waits-for-unshared-network.md): A host with an empty disk hung if one of its networks had no standby.
 - [rejoined-host-enforces](bug-rejoined-host-enforces.md): A host that rejoined from an empty disk enforced in a report-only network.
+- [relay-without-log-drops-bundle](bug-relay-without-log-drops-bundle.md): A relay without the log dropped a current bundle after 60 s.
+- [reload-lowers-router-counters](bug-reload-lowers-router-counters.md): Removing a router fired the alert for flapping.
 - [removal-hides-mode-of-old-standby](bug-removal-hides-mode-of-old-standby.md): A move silently dropped the enforcement mode of a standby of 0.3.0 that had removed the lost committer.
 - [removal-hides-standby-added-after-backup](bug-removal-hides-standby-added-after-backup.md): A move from a backup taken before `standby add` silently drops the mode of a standby of 0.3.0 that had removed the backup's host.
 - [removal-order](bug-removal-order.md): `log replace` removed a running replica before a dead one, and lost the majority.
@@ -458,11 +521,16 @@ the [manual](../docs/README.md) describes the present.
 - [repeated-interrupted-change-shows-half-policy](bug-repeated-interrupted-change-shows-half-policy.md): When a forced recovery lost an epoch and the next change was interrupted, a standby combined the lists of two policies.
 - [repeated-restore-drops-networks](bug-repeated-restore-drops-networks.md): A `restore` that failed or was killed left a mix of old and new files.
 - [repeated-standby-add](bug-repeated-standby-add.md): A repeated `standby add` listed two hosts at one address.
+- [repeated-token-rotation](bug-repeated-token-rotation.md): Repeating a failed `tokens rotate` revoked the routers' tokens.
 - [replacement-standby-stays-lost](bug-replacement-standby-stays-lost.md): A standby that replaced a failed host stayed `ledger_lost` after that host was removed.
 - [replay-blocks-leader](bug-replay-blocks-leader.md): After a restart of all replicas, a large replay blocked the new leader until it was replaced.
 - [replica-hung-disk](bug-replica-hung-disk.md): One replica's hung disk blocked `log status` without end, and appends for 10 to 20 s.
 - [replica-revision-outranks-older-host](bug-replica-revision-outranks-older-host.md): After a `log replace` or a forced recovery, earlier customers could replace those of a later change at a host of 0.3.0.
 - [reset-repeats-with-clock-skew](bug-reset-repeats-with-clock-skew.md): After a reset on a host whose clock was ahead, each lost disk refilled the budget.
+- [restart-during-snapshot](bug-restart-during-snapshot.md): A replica that appended 1,076 entries during a snapshot exited at every later start.
+- [restart-forgets-subnet-router](bug-restart-forgets-subnet-router.md): A restart forgot a subnet's router that had no session.
+- [restart-forgets-watcher](bug-restart-forgets-watcher.md): After a restart, a missing watcher raised no alert.
+- [restart-pins-distant-relays](bug-restart-pins-distant-relays.md): A host that restarted on substitute relays stayed there.
 - [restart-suspends-mode-after-restore](bug-restart-suspends-mode-after-restore.md): A restart suspends an acknowledged `enforcement mode` on a restored host that is `catching_up`.
 - [restart-voids-repetition](bug-restart-voids-repetition.md): A restart voided the repetition of an acknowledged policy, and kept its customers.
 - [restore-advises-needless-move](bug-restore-advises-needless-move.md): `restore` advised `move --as` on one of the network's own hosts, which would stop the others.
@@ -476,24 +544,36 @@ the [manual](../docs/README.md) describes the present.
 - [restore-fails-on-read-error](bug-restore-fails-on-read-error.md): `restore --replace` failed if reads of `node.db` failed, as on a bad sector.
 - [restore-fails-on-unreadable-ledger](bug-restore-fails-on-unreadable-ledger.md): `restore --replace` failed if reads of the ledger failed.
 - [restore-keeps-outdated-files](bug-restore-keeps-outdated-files.md): `restore --replace` kept outdated profiles and an outdated ledger.
+- [restore-loosens-budget](bug-restore-loosens-budget.md): A restore without the log loosened the budget.
 - [restore-omits-admission-request](bug-restore-omits-admission-request.md): A revoked network that was restored on an empty machine had no `admission.json`.
+- [restore-relists-removed-host](bug-restore-relists-removed-host.md): A repeated restore listed a removed host key again.
 - [restored-backup-stops-current-host](bug-restored-backup-stops-current-host.md): A restored host trusted an outdated backup in a partition, and stopped the host that had the later change.
 - [restored-committer-stays-behind](bug-restored-committer-stays-behind.md): A current backup of a network with standbys restored to `catching_up`.
+- [retired-relay-unreported](bug-retired-relay-unreported.md): A host lost a configured relay without a warning.
 - [retry-charges-both-hosts](bug-retry-charges-both-hosts.md): A question that was repeated at the standby cost a charge at each host.
 - [returning-host-refuses-new-partner](bug-returning-host-refuses-new-partner.md): A returning host never caught up from a host that was added in its absence.
 - [returning-network-enforces](bug-returning-network-enforces.md): `move --as` back to a former host turned report-only into enforce, unnoticed.
 - [revoked-tokens-open-bundle](bug-revoked-tokens-open-bundle.md): Revoked tokens still opened sealed answers if the rotating host lacked the current commitment.
 - [rollback-disables-ledger-check](bug-rollback-disables-ledger-check.md): After a rollback to 0.3.0 and a second upgrade, an old ledger refilled the budget, and restarts turned enforcement off.
+- [root-command-locks-out-node](bug-root-command-locks-out-node.md): A command of root left a host key that the node could not read.
 - [rotate-all-drops-limits](bug-rotate-all-drops-limits.md): `rotate all` replaced `disclosure_limit` and the other limits of `node.toml` with the defaults.
 - [rotate-all-evicts-own-host](bug-rotate-all-evicts-own-host.md): The standby that `rotate all` removed got the new token key and evicted the host that ran the command.
+- [rotation-during-change](bug-rotation-during-change.md): `rotate keys` beside a policy change broke a network's live peerings until a restart.
 - [rotation-restarted-by-takeovers](bug-rotation-restarted-by-takeovers.md): `rotate keys` never finished while policy changes alternated between a network's hosts.
 - [rotation-without-replication-warning](bug-rotation-without-replication-warning.md): `rotate` and `standby` gave no warning when their change was on one disk.
 - [route-memory-never-released](bug-route-memory-never-released.md): Once watched routes had reached their memory limit, every new route was refused, even with none watched.
+- [route-server-probes-by-reports](bug-route-server-probes-by-reports.md): A route server learned private peerings from reports.
+- [route-server-reads-policy](bug-route-server-reads-policy.md): A route server and one customer read a network's whole policy.
 - [router-mode-of-older-host-ignored](bug-router-mode-of-older-host-ignored.md): A router's mode that a host of 0.3.0 had acknowledged was ignored by upgraded hosts.
+- [rtr-draft](bug-rtr-draft.md): The RTR listener violated draft-ietf-sidrops-8210bis in three ways.
+- [rtr-marker-asn](bug-rtr-marker-asn.md): A leak with AS4294967295 in its path passed BIRD 3's filter.
+- [rtr-source-address](bug-rtr-source-address.md): BIRD opened RTR from another address.
+- [rtr-stale-kept-routes](bug-rtr-stale-kept-routes.md): A stale host's kept routes overrode the fresh host in BIRD 3.
 - [search-passes-snapshot](bug-search-passes-snapshot.md): An upgraded leader never caught up a lagging follower of 0.3.0.
 - [second-key-rotation-ignored](bug-second-key-rotation-ignored.md): `rotate keys` during an unfinished rotation reported new keys and kept the old ones.
 - [second-move-after-revocation](bug-second-move-after-revocation.md): After a revocation, a second `move` from an old backup refilled the budget and enforced outdated settings.
 - [second-recovery-repeats-voided-change](bug-second-recovery-repeats-voided-change.md): A second forced recovery committed the providers of a change that the first had voided.
+- [second-upgrade-reverts-changes](bug-second-upgrade-reverts-changes.md): A second upgrade undid the changes since the downgrade.
 - [secrets-at-excluded-standby](bug-secrets-at-excluded-standby.md): In a partition, one change of secrets at the excluded standby stopped both hosts.
 - [serving-while-behind](bug-serving-while-behind.md): A host kept serving a network that was behind its other hosts, so that network's routers got `no_commitment` and did not fail over.
 - [settings-coerce-null-and-integers](bug-settings-coerce-null-and-integers.md): `disclosure_limit = "null"` loaded as no limit, and `open_peerings = 2` as true.
@@ -504,9 +584,12 @@ the [manual](../docs/README.md) describes the present.
 - [short-partition-stops-enforcement](bug-short-partition-stops-enforcement.md): A partition of a few seconds stopped enforcement, and the API returned a mode that nobody had set.
 - [slow-detour-hides-direct-link](bug-slow-detour-hides-direct-link.md): A slow link between two relays made every live question time out, although a direct link of 50 ms worked.
 - [slow-host-loses-to-stopped-host](bug-slow-host-loses-to-stopped-host.md): A command failed at a stopped host, although the network's other host was only slow.
+- [slow-leader-disk](bug-slow-leader-disk.md): A slow disk at the leader made hosts stale, and the healthy replicas never took over.
 - [slow-link-between-relays](bug-slow-link-between-relays.md): A slow link between two relays made live questions time out, for 25 s or without end, although other routes were fast.
 - [slow-link-hides-fast-route](bug-slow-link-hides-fast-route.md): Two slow links made every live question time out, although a route without delay existed.
+- [slow-links-lose-leader](bug-slow-links-lose-leader.md): First records on slow links cost the log its leader again and again.
 - [slow-relay-stays-in-use](bug-slow-relay-stays-in-use.md): One slow relay made every live question time out, without end, although the other relay was healthy.
+- [small-sessions-exhaust-heap](bug-small-sessions-exhaust-heap.md): Small sessions exhausted the heap.
 - [snapshot-offer-ignored](bug-snapshot-offer-ignored.md): A follower whose commit index was above the leader's snapshot could ignore the leader until the next snapshot.
 - [spent-budget-unreachable-after-restart](bug-spent-budget-unreachable-after-restart.md): After a restart, a wholly spent budget of three hosts gave `unreachable` in place of `budget_exceeded`.
 - [stale-alternative](bug-stale-alternative.md): In FRR a rejection beat a valid route with LLGR_STALE.
@@ -518,6 +601,9 @@ the [manual](../docs/README.md) describes the present.
 - [stall-empties-leak-measurement](bug-stall-empties-leak-measurement.md): One stall made `bench collusion` report that no leak without tokens was proven.
 - [standby-commits-new-network](bug-standby-commits-new-network.md): A standby that started first became the committer of a new network, so a lab's roles depended on timing.
 - [standby-keeps-pending-commitment-after-recovery](bug-standby-keeps-pending-commitment-after-recovery.md): After a forced recovery, a standby could keep a commitment pending that the committer had dropped.
+- [standby-mode-undoes-later-mode](bug-standby-mode-undoes-later-mode.md): A standby's earlier router mode overrode a later mode at the upgrade.
+- [standby-queue-dropped](bug-standby-queue-dropped.md): A rotation that was queued at a standby was dropped at the upgrade.
+- [standby-shrinks-querier-limit](bug-standby-shrinks-querier-limit.md): With a standby and a large `guess_limit`, a querier was refused after 3 of its 100 charges.
 - [standby-tests-race-the-log](bug-standby-tests-race-the-log.md): Two tests of standbys failed now and then, because they did not wait for an append.
 - [standby-waits-for-first-host](bug-standby-waits-for-first-host.md): After a second admission or a forced recovery, a current host waited for one that was gone.
 - [start-order-discards-later-policy](bug-start-order-discards-later-policy.md): After a forced recovery, a committer that starts alone discards the later policy of a host that is down.
@@ -542,17 +628,21 @@ the [manual](../docs/README.md) describes the present.
 - [token-waits-for-tokenless-question](bug-token-waits-for-tokenless-question.md): A route with its link token timed out behind a question without one.
 - [two-behind-hosts-never-start](bug-two-behind-hosts-never-start.md): Two hosts that were both behind the log never finished their start.
 - [unbound-host-signs-with-old-keys](bug-unbound-host-signs-with-old-keys.md): `move`, or a standby's first start, during a key rotation locked the host out.
+- [undecided-listing-exhausts-heap](bug-undecided-listing-exhausts-heap.md): Listing the undecided routes exhausted the heap.
 - [undefined-aggregate-map](bug-undefined-aggregate-map.md): The upgrade steps could crash FRR 10.3 by naming `HOPPROOF-AGGREGATE` before it was defined.
 - [unindented-listing](bug-unindented-listing.md): In a listing of BIRD or Junos without indentation, a prefix's further routes were refused.
 - [unindexed-leak-stays-hidden](bug-unindexed-leak-stays-hidden.md): A leak that started while the index of leaks was full was never listed or notified, even when the index had emptied.
 - [unit-ignores-data-disk](bug-unit-ignores-data-disk.md): The node's systemd unit did not allow for a data directory on another disk.
 - [unknown-parameters](bug-unknown-parameters.md): `GET policy`, `status`, `metrics-credential`, `/status` and `/metrics` accepted unknown parameters.
 - [unlogged-mode-lost-with-disk](bug-unlogged-mode-lost-with-disk.md): An old disk undoes an enforcement change that neither the log nor another host has received (open).
+- [unproven-leak-ends-incident](bug-unproven-leak-ends-incident.md): An incident ended although the router announced its leak again.
+- [unreadable-leader-history](bug-unreadable-leader-history.md): A leader that could not read its history could not be replaced, and no empty replica recovered.
 - [unrecognized-aggregate](bug-unrecognized-aggregate.md): A rejection withdrew some aggregates without `HOPPROOF-AGGREGATE`, and the node did not alert (partly open).
 - [unresolvable-alternative](bug-unresolvable-alternative.md): BIRD blackholed a prefix with a leak after another border router failed.
 - [unresolved-global-next-hop](bug-unresolved-global-next-hop.md): In FRR a leak stayed, or a valid route is lost, if only the link-local next hop resolves (partly open).
 - [unwritable-rejoin-file-stops-listener](bug-unwritable-rejoin-file-stops-listener.md): A host that could not write `rejoin.json` never opened its replication listener.
 - [update-delay-waits-for-node](bug-update-delay-waits-for-node.md): With FRR's `update-delay`, a router that starts while a node is down has no route for the whole delay (open).
+- [upgrade-deletes-only-host-key](bug-upgrade-deletes-only-host-key.md): The upgrade's last step could delete a host's only key.
 - [upgrade-step-crashes-frr](bug-upgrade-step-crashes-frr.md): The upgrade step that deleted FRR's `HOPPROOF` lists and maps crashed FRR 10.3.
 - [upgrade-step-empties-kernel-table](bug-upgrade-step-empties-kernel-table.md): The upgrade step that deleted FRR's `HOPPROOF` maps could empty the kernel table.
 - [upgrade-step-replaces-own-policy](bug-upgrade-step-replaces-own-policy.md): The upgrade step for FRR replaced the operator's own policy with the example's.
@@ -561,10 +651,15 @@ the [manual](../docs/README.md) describes the present.
 - [upgraded-settings-lost-at-move](bug-upgraded-settings-lost-at-move.md): Current enforcement settings that 0.3.0 had written counted as lost at a `move`, once a standby was added.
 - [upgraded-standby-lacks-base-seed](bug-upgraded-standby-lacks-base-seed.md): A standby's first backup after an upgrade from 0.3.0 expired at the node's next epoch.
 - [upgraded-standby-misses-exclusion](bug-upgraded-standby-misses-exclusion.md): A standby that was upgraded during a partition ignored its exclusion.
+- [uptime-keeps-outdated-verdict](bug-uptime-keeps-outdated-verdict.md): At half of all uptimes, an outdated verdict never expired.
 - [verify-paused-node](bug-verify-paused-node.md): `verify --input` on a paused node refused about nine routes a second instead of giving up.
+- [waiting-import-has-no-remedy](bug-waiting-import-has-no-remedy.md): A waiting import had no remedy if the policy was outdated too.
 - [warm-up-deletes-rejoin-file](bug-warm-up-deletes-rejoin-file.md): A node's warm-up deleted the `rejoin.json` in its working directory, and could overwrite `admission.json`.
 - [warm-up-discards-compiled-code](bug-warm-up-discards-compiled-code.md): A node discarded its compiled network code at the end of its warm-up, so its first traffic was slow.
 - [warm-up-test-core-count](bug-warm-up-test-core-count.md): `WarmUpTest` always failed on fewer than 4 cores.
 - [watcher-follows-restarted-host](bug-watcher-follows-restarted-host.md): The filter watcher loaded a restarted host's empty filter, although the standby had the facts.
+- [watcher-keeps-old-credential](bug-watcher-keeps-old-credential.md): The watcher kept a rotated credential.
 - [webhook-neighbor-role](bug-webhook-neighbor-role.md): Webhook notifications stated the verifier's relationship with its neighbor.
 - [webhook-order](bug-webhook-order.md): Webhook notifications were reordered after an outage of the receiver.
+- [webhook-order-after-restart](bug-webhook-order-after-restart.md): A restart reordered the webhook's notifications of one link.
+- [wrong-clock-outlasts-itself](bug-wrong-clock-outlasts-itself.md): A wrong wall clock had effects that outlasted it.
