@@ -11,10 +11,8 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiFunction;
 import java.util.stream.Collectors;
 import org.hopproof.core.path.Update;
@@ -30,6 +28,7 @@ import org.hopproof.verifier.path.SharedTokens;
 import org.hopproof.verifier.watch.NeighborScan;
 import org.hopproof.verifier.watch.NeighborScan.NeighborRole;
 import org.hopproof.verifier.watch.PolicyPreview;
+import org.hopproof.verifier.watch.PreviewFindings;
 import org.hopproof.verifier.watch.RouteTable;
 import org.hopproof.verifier.watch.UnansweredLinkScan;
 import org.hopproof.verifier.watch.UnansweredLinkScan.ClientLink;
@@ -128,18 +127,10 @@ public final class NetworkVerifier implements Verifier, WatchedTable {
 
     @Override
     public CompletableFuture<Preview> previewPolicy(Policy proposed, int maxChangeCount) {
-        AtomicLong changeCount = new AtomicLong();
-        ConcurrentLinkedQueue<RouteChange> changes = new ConcurrentLinkedQueue<>();
-        PolicyPreview.ChangeListener listener = (route, before, after) -> {
-            if (changeCount.getAndIncrement() < maxChangeCount) {
-                changes.add(new RouteChange(route.copy(), before, after));
-            }
-        };
-        return visitTables((table, watcher) -> new PolicyPreview(table, watcher, proposed, listener).start())
-                .thenApply(routeCounts -> new Preview(
-                        routeCounts.stream().mapToLong(Long::longValue).sum(),
-                        changeCount.get(),
-                        List.copyOf(changes)));
+        PreviewFindings findings = new PreviewFindings(maxChangeCount);
+        return visitTables((table, watcher) -> new PolicyPreview(table, watcher, proposed, findings).start())
+                .thenApply(routeCounts -> findings.createPreview(
+                        routeCounts.stream().mapToLong(Long::longValue).sum()));
     }
 
     @Override

@@ -2,6 +2,7 @@ package org.hopproof.verifier;
 
 import io.netty.channel.EventLoop;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.hopproof.core.path.Update;
 import org.hopproof.core.policy.Policy;
@@ -9,11 +10,23 @@ import org.hopproof.core.verdict.Verdict;
 
 /** One network's verifier. It has a partition on each event loop with a session, and they share its answers. Thread-safe. */
 public interface Verifier {
-    /** A watched route whose verdict a proposed policy would change. */
-    record RouteChange(Update route, Verdict before, Verdict after) {}
+    /** A watched route whose verdict or rejection a proposed policy would change. Routers reject a proven or held leak. */
+    record RouteChange(Update route, Verdict before, Verdict after, boolean isLeakBefore, boolean isLeakAfter) {}
 
-    /** The outcome of a dry run: the number of routes that would change, and the first of them. */
-    record Preview(long watchedRouteCount, long changedRouteCount, List<RouteChange> changes) {}
+    /**
+     * The outcome of a dry run. Both sets cover all accepted routes without a role whose neighbor would newly select the
+     * upstream procedure, which is the only way for a policy to reject more.
+     *
+     * @param changes a sample of the routes that would change, those of {@code rejectedNeighbors} first
+     * @param rejectedNeighbors the neighbors of the routes that would be proven leaks
+     * @param undecidedNeighbors the neighbors of the routes for which an answer that may prove a leak is still missing
+     */
+    record Preview(
+            long watchedRouteCount,
+            long changedRouteCount,
+            List<RouteChange> changes,
+            Set<Integer> rejectedNeighbors,
+            Set<Integer> undecidedNeighbors) {}
 
     /** Returns the home event loop, which a caller with a single session should use. */
     EventLoop getEventLoop();

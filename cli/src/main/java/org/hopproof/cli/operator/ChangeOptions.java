@@ -130,14 +130,20 @@ final class ChangeOptions {
         for (JsonNode route : routes) {
             output.println("  %s -> %s  %s %s"
                     .formatted(
-                            route.path("before").asText(),
-                            route.path("after").asText(),
+                            formatOutcome(route, "before"),
+                            formatOutcome(route, "after"),
                             route.path("prefix").asText("-"),
                             joinValues(route.path("as_path"), " ")));
         }
         if (changedCount > routes.size()) {
             output.println("  and " + (changedCount - routes.size()) + " more");
         }
+    }
+
+    /** {@code field} is {@code before} or {@code after}. */
+    private static String formatOutcome(JsonNode route, String field) {
+        String verdict = route.path(field).asText();
+        return route.path("leak_" + field).asBoolean() && !verdict.equals("invalid") ? verdict + " (leak)" : verdict;
     }
 
     private static void printExposures(JsonNode report, PrintWriter output) {

@@ -46,6 +46,12 @@ public record Policy(int asn, int[] providers, int[] peers, int[] customers) {
         return Arrays.binarySearch(customers, other) >= 0 ? Relation.CUSTOMER : Relation.NONE;
     }
 
+    /** Returns whether a route from {@code other} without a role gets the upstream procedure. */
+    public boolean isPeerOrCustomer(int other) {
+        Relation relation = getRelation(other);
+        return relation == Relation.PEER || relation == Relation.CUSTOMER;
+    }
+
     /** Returns the sorted union of the three lists. */
     public int[] getNeighbors() {
         return Arrays.stream(new int[][] {providers, peers, customers})

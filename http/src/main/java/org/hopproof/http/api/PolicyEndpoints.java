@@ -15,6 +15,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.hopproof.core.BadInputException;
 import org.hopproof.core.Labels;
 import org.hopproof.core.path.Asn;
@@ -32,6 +33,7 @@ import org.hopproof.prover.state.StateStatus;
 import org.hopproof.prover.state.States;
 import org.hopproof.prover.state.proto.NetworkState;
 import org.hopproof.prover.store.Access;
+import org.hopproof.router.session.RouterStatus;
 import org.hopproof.verifier.Verifier;
 import org.jspecify.annotations.Nullable;
 
@@ -41,6 +43,18 @@ record PolicyEndpoints(NodeServices services) {
     private static final int MAX_PREVIEW_COUNT = 10_000;
     private static final String REFUSAL_FIELD = "refusal";
     private static final String EXPECTED_VERSION = "expected_version";
+
+    /** Reports that a change has met a policy for which its check does not hold. */
+    private static final class OutdatedCheckException extends RuntimeException {
+        private static final long serialVersionUID = 1;
+
+        final NetworkState state;
+
+        OutdatedCheckException(NetworkState state) {
+            super("the policy has changed to version " + state.getPolicy().getVersion() + " during the check");
+            this.state = state;
+        }
+    }
 
     List<Endpoint> createEndpoints() {
         return List.of(
@@ -160,18 +174,46 @@ record PolicyEndpoints(NodeServices services) {
             return commitEdit(request, isComplete, checkedEdit, state -> false);
         }
         NetworkState base = findBaseRecord(request);
-        if (!isDryRun) {
-            request.checkCaller();
-        }
+        return isDryRun
+                ? checkChange(request.getNode(), base, checkedEdit.apply(base), maxRouteCount)
+                        .thenApply(check -> createPreviewReport(base, check, maxRouteCount))
+                : checkAndCommit(request, base, isComplete, checkedEdit, maxRouteCount);
+    }
+
+    /** Commits {@code edit} only to a policy for which it has passed the check, which it repeats if need be. */
+    private CompletableFuture<ApiResponse> checkAndCommit(
+            ApiRequest request,
+            NetworkState base,
+            boolean isComplete,
+            Function<NetworkState, Policy> edit,
+            int maxRouteCount) {
+        request.checkCaller();
         // The preview of a large table may outlast the timeout.
         Predicate<NetworkState> isUnchanged = state -> state.getPolicy().equals(base.getPolicy());
-        CompletableFuture<ObjectNode> report =
-                previewChange(request.getNode(), base, checkedEdit.apply(base), maxRouteCount);
-        return isDryRun
-                ? report
-                : report.<ApiResponse>thenCompose(preview -> preview.hasNonNull(REFUSAL_FIELD)
-                        ? CompletableFuture.completedFuture(createRefusal(preview))
-                        : commitEdit(request, isComplete, checkedEdit, isUnchanged));
+        boolean isCommitmentLost = request.getNode().getProver().getView().status() == StateStatus.COMMITMENT_LOST;
+        return checkChange(request.getNode(), base, edit.apply(base), maxRouteCount)
+                .thenCompose(check -> {
+                    if (check.findRefusal() != null) {
+                        return CompletableFuture.completedFuture(
+                                createRefusal(createPreviewReport(base, check, maxRouteCount)));
+                    }
+                    Function<NetworkState, Policy> coveredEdit = state -> {
+                        Policy policy = edit.apply(state);
+                        if (!isCommitmentLost && !check.coversChange(findPolicy(state), policy)) {
+                            throw new OutdatedCheckException(state);
+                        }
+                        return policy;
+                    };
+                    return commitEdit(request, isComplete, coveredEdit, isUnchanged)
+                            .exceptionallyCompose(
+                                    failure -> failure.getCause() instanceof OutdatedCheckException outdated
+                                            ? checkAndCommit(request, outdated.state, isComplete, edit, maxRouteCount)
+                                            : CompletableFuture.failedFuture(failure));
+                });
+    }
+
+    private static @Nullable Policy findPolicy(NetworkState state) {
+        return state.hasPolicy() ? States.getPolicy(state) : null;
     }
 
     private static ApiResponse createRefusal(ObjectNode preview) {
@@ -206,27 +248,30 @@ record PolicyEndpoints(NodeServices services) {
                                 .put("replicated", true)));
     }
 
-    /** Returns the report of a dry run, which has a {@code refusal} if the change needs {@code force}. */
-    private CompletableFuture<ObjectNode> previewChange(
+    private CompletableFuture<ChangeCheck> checkChange(
             Node node, NetworkState state, Policy proposed, int maxRouteCount) {
-        Policy base = States.getPolicy(state);
+        // A table that is complete after a scan may have been incomplete during it.
+        List<RouterStatus> earlierRouters = services.getRouters(node.getAsn());
         return node.getVerifier()
-                .previewPolicy(proposed, MAX_PREVIEW_COUNT)
-                .thenCombineAsync(PolicyAdvisor.create(node, base, services), (preview, advisor) -> {
-                    List<PolicyAdvisor.Exposure> exposures = advisor.findExposures(proposed);
-                    ChangeCheck check = new ChangeCheck(
-                            state.hasPolicy() ? base : null,
-                            proposed,
-                            advisor,
-                            preview,
-                            services.getRouters(node.getAsn()));
-                    return addPreview(createReport(state, proposed, true), preview, maxRouteCount)
-                            .put(REFUSAL_FIELD, check.findRefusal())
-                            .put("exposed_route_group_count", exposures.size())
-                            .putPOJO(
-                                    "exposed_route_groups",
-                                    exposures.subList(0, Math.min(maxRouteCount, exposures.size())));
-                });
+                .previewPolicy(proposed, maxRouteCount)
+                .thenCombineAsync(
+                        PolicyAdvisor.create(node, States.getPolicy(state), services),
+                        (preview, advisor) -> new ChangeCheck(
+                                findPolicy(state),
+                                proposed,
+                                advisor,
+                                preview,
+                                Stream.concat(earlierRouters.stream(), services.getRouters(node.getAsn()).stream())
+                                        .toList()));
+    }
+
+    /** Returns the report of a dry run, which has a {@code refusal} if the change needs {@code force}. */
+    private static ObjectNode createPreviewReport(NetworkState state, ChangeCheck check, int maxRouteCount) {
+        List<PolicyAdvisor.Exposure> exposures = check.advisor().findExposures(check.proposed());
+        return addPreview(createReport(state, check.proposed(), true), check.preview())
+                .put(REFUSAL_FIELD, check.findRefusal())
+                .put("exposed_route_group_count", exposures.size())
+                .putPOJO("exposed_route_groups", exposures.subList(0, Math.min(maxRouteCount, exposures.size())));
     }
 
     private static ObjectNode createReport(NetworkState state, Policy changed, boolean isDryRun) {
@@ -245,16 +290,17 @@ record PolicyEndpoints(NodeServices services) {
         return report;
     }
 
-    private static ObjectNode addPreview(ObjectNode report, Verifier.Preview preview, int maxRouteCount) {
+    private static ObjectNode addPreview(ObjectNode report, Verifier.Preview preview) {
         ArrayNode routes = report.put("watched_route_count", preview.watchedRouteCount())
                 .put("changed_route_count", preview.changedRouteCount())
                 .putArray("changed_routes");
-        for (Verifier.RouteChange route :
-                preview.changes().stream().limit(maxRouteCount).toList()) {
+        for (Verifier.RouteChange route : preview.changes()) {
             routes.add(JsonValues.buildObject(generator -> {
                 UpdateJson.writeRouteFields(generator, route.route());
                 generator.writeStringField("before", Labels.format(route.before()));
                 generator.writeStringField("after", Labels.format(route.after()));
+                generator.writeBooleanField("leak_before", route.isLeakBefore());
+                generator.writeBooleanField("leak_after", route.isLeakAfter());
             }));
         }
         return report;

@@ -933,6 +933,8 @@ components:
                 properties:
                   before: {$ref: "#/components/schemas/Verdict"}
                   after: {$ref: "#/components/schemas/Verdict"}
+                  leak_before: {type: boolean, description: Whether routers reject the route as a proven or held leak}
+                  leak_after: {type: boolean}
         refusal: {type: string, nullable: true, description: "In a dry run, why the change needs force"}
         exposed_route_group_count: {type: integer}
         exposed_route_groups:

@@ -10,6 +10,7 @@ import java.util.stream.Collectors;
 import org.hopproof.core.path.Role;
 import org.hopproof.core.policy.Policy;
 import org.hopproof.router.session.RouterStatus;
+import org.hopproof.router.session.RouterStatus.TableState;
 import org.hopproof.verifier.Verifier;
 import org.hopproof.verifier.WatchedTable.NeighborCount;
 import org.junit.jupiter.api.Test;
@@ -20,7 +21,10 @@ import org.junit.jupiter.params.provider.CsvSource;
 class ChangeCheckTest {
     private static final Policy BASE = new Policy(9, new int[] {1, 4}, new int[] {2}, new int[] {3, 4});
     private static final Policy WITHOUT_PROVIDERS = new Policy(9, new int[0], new int[] {2}, new int[] {3});
-    private static final Verifier.Preview NO_CHANGES = new Verifier.Preview(0, 0, List.of());
+    private static final Policy WITHOUT_STANDBY = new Policy(9, new int[] {1}, new int[] {2}, new int[] {3});
+    private static final Policy WITH_NEW_PEER = new Policy(9, BASE.providers(), new int[] {2, 5}, BASE.customers());
+    private static final Policy WITH_NEW_PROVIDER = new Policy(9, new int[] {1, 4, 5}, BASE.peers(), BASE.customers());
+    private static final Verifier.Preview NO_CHANGES = new Verifier.Preview(0, 0, List.of(), Set.of(), Set.of());
 
     /** {@code routeServers} has the peers of the route server sessions, with 0 for one that is not stated. */
     private static PolicyAdvisor createAdvisor(Policy policy, int neighbor, String roles, String routeServers) {
@@ -35,7 +39,57 @@ class ChangeCheckTest {
 
     /** Returns a router without a session. */
     static RouterStatus createRouter(int asn) {
-        return new RouterStatus("bgp", asn, "192.0.2.1", false, Instant.EPOCH, 0, 0, 0, 0, null, List.of());
+        return createRouter(asn, false, TableState.ABSENT);
+    }
+
+    private static RouterStatus createRouter(int asn, boolean isEstablished, TableState tableState) {
+        return new RouterStatus(
+                "bgp", asn, "192.0.2.1", isEstablished, tableState, Instant.EPOCH, 0, 0, 0, 0, null, List.of());
+    }
+
+    /** The routers hold routes from AS1 only. */
+    private static ChangeCheck createCheck(Policy proposed, Verifier.Preview preview, TableState tableState) {
+        return new ChangeCheck(
+                BASE,
+                proposed,
+                createAdvisor(BASE, 1, "PROVIDER", null),
+                preview,
+                List.of(createRouter(9, true, tableState)));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"ABSENT, true, false", "LOADING, true, true", "COMPLETE, false, false"})
+    void incompleteTableFailsOnlyAChangeThatItsRoutesCouldMatterTo(
+            TableState tableState, boolean isRemovalRefused, boolean isNewPeerRefused) {
+        assertThat(createCheck(WITHOUT_STANDBY, NO_CHANGES, tableState).findRefusal() != null)
+                .isEqualTo(isRemovalRefused);
+        assertThat(createCheck(WITH_NEW_PEER, NO_CHANGES, tableState).findRefusal() != null)
+                .isEqualTo(isNewPeerRefused);
+        assertThat(createCheck(WITH_NEW_PROVIDER, NO_CHANGES, tableState).findRefusal())
+                .isNull();
+    }
+
+    @Test
+    void undecidedRoutesOfANewPeerFailTheChange() {
+        Verifier.Preview preview = new Verifier.Preview(1, 0, List.of(), Set.of(), Set.of(5));
+        assertThat(createCheck(WITH_NEW_PEER, preview, TableState.COMPLETE).findRefusal())
+                .contains("may reject routes from AS5");
+    }
+
+    @Test
+    void checkCoversALaterPolicyOnlyIfTheChangeMakesNothingElseWorse() {
+        ChangeCheck addition = createCheck(WITH_NEW_PEER, NO_CHANGES, TableState.COMPLETE);
+        assertThat(addition.coversChange(BASE, WITH_NEW_PEER)).isTrue();
+        Policy laterBase = new Policy(9, new int[] {1, 4, 6}, new int[] {2}, new int[] {3, 4});
+        assertThat(addition.coversChange(
+                        laterBase, new Policy(9, laterBase.providers(), new int[] {2, 5}, BASE.customers())))
+                .isTrue();
+        assertThat(addition.coversChange(laterBase, WITH_NEW_PEER))
+                .as("drops AS6")
+                .isFalse();
+        assertThat(addition.coversChange(new Policy(9, BASE.providers(), new int[0], BASE.customers()), WITH_NEW_PEER))
+                .as("lists AS2 again")
+                .isFalse();
     }
 
     @ParameterizedTest

@@ -11,11 +11,16 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Supplier;
 import org.hopproof.core.path.Role;
 import org.hopproof.core.policy.AspaRecords;
 import org.hopproof.core.policy.Policy;
 import org.hopproof.formats.text.PolicyChange;
 import org.hopproof.formats.text.PolicyList;
+import org.hopproof.prover.state.Change;
+import org.hopproof.prover.state.PolicyChanges;
+import org.hopproof.router.session.RouterStatus;
 import org.junit.jupiter.api.Test;
 
 /** The verifier AS64510 has the provider AS64502. The leaker AS64505 has the providers AS64501 and AS64502. */
@@ -97,6 +102,48 @@ class HttpPolicyCheckTest extends HttpTestBase {
                 report -> report.at("/changed_routes/0/after").asText().equals("invalid"));
 
         assertThat(expectRefusal(VERIFIER, change)).hasMessageContaining("would reject routes from AS64505");
+    }
+
+    @Test
+    void changeThatProvesALeakIsRefusedAlthoughTheVerdictStaysUnknown() throws Exception {
+        announceRoute(VERIFIER, Role.UNSPECIFIED, "64505,64501,64999");
+        PolicyChange change = new PolicyChange().add(PolicyList.PEERS, LEAKER);
+        expectRefusal(VERIFIER, change);
+
+        JsonNode route = waitUntil(
+                () -> expectRefusal(VERIFIER, change).getBody().at("/changed_routes/0"),
+                found -> found.path("leak_after").asBoolean());
+        assertThat(route.toString()).contains("\"before\":\"unknown\",\"after\":\"unknown\",\"leak_before\":false");
+    }
+
+    @Test
+    void changeIsCheckedAgainIfAnotherPrecedesItsCommit() throws Exception {
+        announceRoute(LEAKER, Role.PROVIDER, "64501");
+        AtomicBoolean isFirstCheck = new AtomicBoolean(true);
+        NodeServices services = fixture.createServices();
+        // The check reads the routers after the policy.
+        Supplier<List<RouterStatus>> routers = () -> {
+            if (isFirstCheck.getAndSet(false)) {
+                Policy concurrent = new Policy(LEAKER, new int[] {64502}, new int[0], new int[0]);
+                fixture.submitChange(
+                        LEAKER,
+                        Change.of((state, context) ->
+                                PolicyChanges.replacePolicy(state, concurrent, context.wallMillis())));
+            }
+            return List.of();
+        };
+        try (HttpServer server = HttpServer.start(
+                HttpSettings.of(HttpFixture.FREE_PORT),
+                fixture.host,
+                new NodeServices(
+                        services.leaks(), services.aspa(), routers, services.enforcement(), services.filters()))) {
+            ApiClient operator = fixture.createClient(
+                    server, LEAKER, fixture.getNetwork(LEAKER).operatorCredential());
+            PolicyChange change = new PolicyChange().remove(PolicyList.PROVIDERS, 64502);
+            assertThat(catchThrowableOfType(ApiException.class, () -> operator.sendPolicyChange(change, false)))
+                    .hasMessageContainingAll("AS64502", "static route");
+            assertThat(operator.getPolicy().providers()).containsExactly(64502);
+        }
     }
 
     @Test

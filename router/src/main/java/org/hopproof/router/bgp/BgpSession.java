@@ -277,6 +277,11 @@ final class BgpSession extends RouterConnection {
         return router.getStatus().missingTokenCount();
     }
 
+    @Override
+    protected boolean awaitsEndOfRib() {
+        return candidates != null && candidates.returnedRoutes.awaitsEndOfRib();
+    }
+
     private boolean sendsCandidates() {
         return (routerOpen.addPathSendFamilies & routerOpen.families) != 0;
     }
@@ -296,6 +301,7 @@ final class BgpSession extends RouterConnection {
             updateHandler =
                     new UpdateHandler(candidates, encoding, asn, getContext().loop().parser);
             router.setCandidateSession(this, candidates);
+            startFirstTable();
         }
         if (receivesVerdicts()) {
             VerdictSender sender =

@@ -164,6 +164,10 @@ final class ReturnedRoutes {
                         : routes.router.getRules().getMaxUnroutedPrefixes());
     }
 
+    boolean awaitsEndOfRib() {
+        return awaitedFamilies != 0;
+    }
+
     /** A rejection that is sent before the prefix's other routes have arrived would leave it without a route. */
     void onEndOfRib(Family family) {
         completeFamilies |= family.getMask();

@@ -50,6 +50,7 @@ final class BmpSession extends RouterConnection {
     protected void onSessionStart(SocketAddress localAddress) {
         SocketTuning.shortenKeepalive(getChannel());
         markEstablished("established");
+        startFirstTable();
     }
 
     @Override

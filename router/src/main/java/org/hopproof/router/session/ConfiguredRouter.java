@@ -104,6 +104,14 @@ public final class ConfiguredRouter {
                 .orElse(null);
     }
 
+    /** An older connection may be one that the router has left half open. */
+    private RouterStatus.TableState getTableState() {
+        return connections.stream()
+                .map(RouterConnection::getTableState)
+                .filter(state -> state != RouterStatus.TableState.ABSENT)
+                .reduce(RouterStatus.TableState.ABSENT, (older, newer) -> newer);
+    }
+
     public synchronized RouterStatus getStatus() {
         Long2LongMap routeCounts = new Long2LongOpenCustomHashMap(SecretHash.LONG_STRATEGY);
         connections.forEach(connection -> connection.neighbors.addCountsTo(routeCounts));
@@ -112,6 +120,7 @@ public final class ConfiguredRouter {
                 settings.asn(),
                 NetUtil.toAddressString(address),
                 establishedCount > 0,
+                getTableState(),
                 since,
                 lostSessionCount,
                 firstAsMismatchCount,

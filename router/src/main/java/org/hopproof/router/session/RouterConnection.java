@@ -38,6 +38,7 @@ public abstract class RouterConnection {
     private final RouterChannelHandler channelHandler;
     private boolean isApplying;
     private volatile boolean isEstablished;
+    private volatile @Nullable FirstTable firstTable;
     private boolean isClosed;
     private boolean isBurstEndScheduled;
     private long usedBytes = FIXED_BYTES;
@@ -106,6 +107,11 @@ public abstract class RouterConnection {
     /** Returns the routes that should have this network's import token, and lack it. Thread-safe. */
     protected int countMissingTokens() {
         return 0;
+    }
+
+    /** Returns whether an End-of-RIB or the end of a refresh that the router has offered is outstanding. */
+    protected boolean awaitsEndOfRib() {
+        return false;
     }
 
     /** Reports that a timeout of {@link #setIdleTimeouts} has passed. */
@@ -238,6 +244,20 @@ public abstract class RouterConnection {
         getContext().log().info("{}: {}", router.describeSession(), event);
     }
 
+    /** Reports that the router sends its routes in this session, from now on. */
+    protected final void startFirstTable() {
+        firstTable = new FirstTable(awaitsEndOfRib(), System.nanoTime());
+    }
+
+    /** Thread-safe. */
+    final RouterStatus.TableState getTableState() {
+        FirstTable table = firstTable;
+        if (table == null) {
+            return RouterStatus.TableState.ABSENT;
+        }
+        return table.isComplete(System.nanoTime()) ? RouterStatus.TableState.COMPLETE : RouterStatus.TableState.LOADING;
+    }
+
     /** Sends {@code lastMessage} if the socket accepts it at once, and closes the connection. */
     protected final void endSession(String cause, ByteBuf lastMessage) {
         if (isClosed) {
@@ -339,6 +359,11 @@ public abstract class RouterConnection {
             getContext().loop().changeWeight(reportedWeight, weight);
             reportedWeight = weight;
             channelHandler.setWindowOpen(getContext().loop().mayRead(weight));
+            FirstTable table = firstTable;
+            if (table != null) {
+                table.recordBurst(
+                        routeCount, pendingWeight > 0 || unappliedWordCount > 0, awaitsEndOfRib(), System.nanoTime());
+            }
             checkMemoryLimit();
         }
     }

@@ -24,6 +24,7 @@ public record RouterStatus(
         long asn,
         String address,
         boolean isEstablished,
+        TableState tableState,
         Instant since,
         long lostSessionCount,
         long firstAsMismatchCount,
@@ -31,6 +32,14 @@ public record RouterStatus(
         long routeCount,
         @Nullable String warning,
         List<Neighbor> neighbors) {
+    /** How much of the router's table the node has. */
+    public enum TableState {
+        /** The router has no session in which it sends routes. */
+        ABSENT,
+        LOADING,
+        COMPLETE
+    }
+
     /** Returns the name under which the router's routes are reported. */
     public String describeSession() {
         return ConfiguredRouter.describeSession(protocol.toUpperCase(Locale.ROOT), address);

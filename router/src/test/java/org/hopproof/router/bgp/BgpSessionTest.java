@@ -130,6 +130,24 @@ class BgpSessionTest extends BgpSessionTestBase {
     }
 
     @Test
+    void tableIsCompleteAfterEachEndOfRibAndTheVerdicts() {
+        connect(encodeOpen(createOpen(ASN, 0, ALL)) + KEEPALIVE);
+        assertThat(configuredRouter.getStatus().tableState()).isEqualTo(RouterStatus.TableState.ABSENT);
+        TestRouter router = establish(open -> open.sendsEndOfRib = true);
+        exchange(router, LEAK + END_OF_RIB);
+        assertThat(configuredRouter.getStatus().tableState()).isEqualTo(RouterStatus.TableState.LOADING);
+        router.send(ROUTE + encodeUpdate("", encodeAttribute(0x80, 15, "0002 01"), ""));
+        router.receiveMessages();
+        assertThat(configuredRouter.getStatus().tableState()).isEqualTo(RouterStatus.TableState.LOADING);
+        reportVerdicts();
+        router.receiveMessages();
+        assertThat(configuredRouter.getStatus().tableState()).isEqualTo(RouterStatus.TableState.COMPLETE);
+
+        establish(open -> open.sendsEndOfRib = true);
+        assertThat(configuredRouter.getStatus().tableState()).isEqualTo(RouterStatus.TableState.LOADING);
+    }
+
+    @Test
     void sendsNoEndOfRibInASessionWithoutGracefulRestart() {
         assertThat(exchange(establish(ALL, ALL), LEAK + ROUTE + END_OF_RIB)).containsExactly(ALTERNATIVE, REJECTION);
     }

@@ -1,5 +1,6 @@
 package org.hopproof.verifier.evaluation;
 
+import java.util.Objects;
 import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import org.hopproof.core.path.Role;
@@ -88,7 +89,7 @@ final class PathEvaluator {
         roleOrdinal = role.ordinal();
         result.reset(role == Role.OBSERVER ? hopCount : length);
         OwnPolicy.Snapshot own = source.readView(log);
-        isUnproven = !log.isUsable() || (own == null && role != Role.OBSERVER);
+        isUnproven = !log.isUsable() || (own == null && role != Role.OBSERVER && source.getProposedPolicy() == null);
         if (isUnproven) {
             setUnproven(source, asns, offset, log.isUsable() ? Reason.NO_COMMITMENT : Reason.STALE_LOG);
             return true;
@@ -98,7 +99,9 @@ final class PathEvaluator {
         } else {
             links.readHops(batchLink, hopCount, log.getDirectory(), result);
         }
-        Relation relation = own == null || role == Role.OBSERVER ? Relation.NONE : readOwnHop(source, own, role);
+        Relation relation = role == Role.OBSERVER
+                ? Relation.NONE
+                : own == null ? readUncommittedHop(source) : readOwnHop(source, own, role);
         relationOrdinal = relation.ordinal();
         isDownstream = !VerdictRules.selectsUpstream(role, relation);
         findGap();
@@ -214,6 +217,13 @@ final class PathEvaluator {
         }
         gapStart = start;
         gapEnd = end;
+    }
+
+    /** As {@link #readOwnHop}, in the dry run of a policy that replaces none. The hop has no proof. */
+    private Relation readUncommittedHop(PathSource source) {
+        result.asns[hopCount + 1] = source.querier.getAsn();
+        result.setHop(hopCount, HopType.UNPROVEN, Answer.NONE, 0, Answer.NONE, 0);
+        return Objects.requireNonNull(source.getProposedPolicy()).getRelation(result.asns[hopCount]);
     }
 
     /** Fills the last hop of the result, and returns what the neighbor is to the verifier. */
