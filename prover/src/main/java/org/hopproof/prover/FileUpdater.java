@@ -6,14 +6,18 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Collectors;
 import org.hopproof.core.BadInputException;
 import org.hopproof.core.path.Asn;
 import org.hopproof.log.directory.Admission;
 import org.hopproof.log.directory.NetworkKeys;
+import org.hopproof.net.TaskGuard;
 import org.hopproof.prover.budget.BudgetSettings;
 import org.hopproof.prover.migration.NetworkImport;
 import org.hopproof.prover.migration.OldData;
@@ -25,12 +29,14 @@ import org.hopproof.prover.state.States;
 import org.hopproof.prover.state.WriterKey;
 import org.hopproof.prover.state.proto.NetworkState;
 import org.hopproof.prover.state.proto.Writer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Keeps the {@link HostFiles} free of what the records have replaced. Thread-safe. */
+/** Keeps the {@link HostFiles} free of what the records have replaced. It runs one update at a time on a thread of its own, so a disk that hangs delays nothing else. Thread-safe. */
 final class FileUpdater {
     private static final Logger LOGGER = LoggerFactory.getLogger(FileUpdater.class);
+    private static final int TIMEOUT_SECONDS = 10;
 
     private final HostFiles files;
     private final WriterKey key;
@@ -39,6 +45,12 @@ final class FileUpdater {
     private final List<Prover> provers;
     private final AtomicBoolean isUpdateDue = new AtomicBoolean();
     private boolean isStopped;
+    private boolean isUpdating;
+
+    /** Completes when the last update has ended or timed out. */
+    private CompletableFuture<@Nullable Void> lastUpdate = CompletableFuture.completedFuture(null);
+
+    private volatile @Nullable String failure;
 
     /** {@code origins} and {@code provers} have one order. */
     FileUpdater(
@@ -58,11 +70,36 @@ final class FileUpdater {
         return isUpdateDue.get();
     }
 
-    /** A failure is logged, and the next start tries again. */
-    synchronized void updateFiles() {
-        if (isStopped || !isUpdateDue.getAndSet(false)) {
-            return;
+    /** Starts an update if one is due and none runs. The result completes when the last one has ended or timed out. */
+    synchronized CompletableFuture<@Nullable Void> startUpdate() {
+        if (!isStopped && !isUpdating && isUpdateDue.getAndSet(false)) {
+            isUpdating = true;
+            CompletableFuture<@Nullable Void> update = new CompletableFuture<>();
+            lastUpdate = update.completeOnTimeout(null, TIMEOUT_SECONDS, TimeUnit.SECONDS);
+            TaskGuard.createThread("file-updater", () -> runUpdate(update)).start();
         }
+        return lastUpdate;
+    }
+
+    private void runUpdate(CompletableFuture<@Nullable Void> update) {
+        TaskGuard.guardTask(this::updateFiles).run();
+        synchronized (this) {
+            isUpdating = false;
+        }
+        update.complete(null);
+    }
+
+    /** Returns why the last update has failed or not ended, or nothing. */
+    synchronized Optional<String> findFailure() {
+        return isUpdating && lastUpdate.isDone()
+                ? Optional.of("an update of the files in " + files.keyDirectory() + " has taken over " + TIMEOUT_SECONDS
+                        + " s")
+                : Optional.ofNullable(failure);
+    }
+
+    /** The next start repeats an update that has failed. */
+    private void updateFiles() {
+        failure = null;
         try {
             updateAccessFile();
             updateAdmissionFile();
@@ -71,6 +108,7 @@ final class FileUpdater {
                 Files.delete(files.getRestoredLimitsFile());
             }
         } catch (IOException | BadInputException e) {
+            failure = "an update of the files in " + files.keyDirectory() + " has failed: " + e.getMessage();
             LOGGER.warn("Cannot update the files in {}: {}", files.keyDirectory(), e.getMessage());
         }
     }
@@ -151,8 +189,11 @@ final class FileUpdater {
         }
     }
 
-    /** Waits for an update in progress. */
-    synchronized void stop() {
-        isStopped = true;
+    /** Waits for an update in progress, until its timeout. */
+    void stop() {
+        synchronized (this) {
+            isStopped = true;
+        }
+        startUpdate().join();
     }
 }

@@ -219,6 +219,11 @@ public final class ProverGroup implements QuestionHandler, Closeable {
         return driver.findCacheFailure();
     }
 
+    /** Returns why the host's files may still have replaced keys, or nothing. */
+    public Optional<String> findFileFailure() {
+        return fileUpdater.findFailure();
+    }
+
     /** Completes when the group {@link #isSettled} for the first time. Fails if it is closed before. */
     public CompletableFuture<Void> whenReady() {
         return ready.copy();
@@ -326,11 +331,9 @@ public final class ProverGroup implements QuestionHandler, Closeable {
         }
     }
 
-    /** Runs on the executor, since it may write files. */
     private void finishStart() {
         if (isSettled()) {
-            fileUpdater.updateFiles();
-            ready.complete(null);
+            fileUpdater.startUpdate().thenRunAsync(() -> ready.complete(null), executor);
         }
     }
 

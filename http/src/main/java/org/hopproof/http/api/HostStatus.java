@@ -85,6 +85,7 @@ public record HostStatus(
                 new HostWarnings()
                         .addTransport(transport)
                         .addCache(cacheFailure.orElse(null))
+                        .addFiles(host.getProvers().findFileFailure().orElse(null))
                         .addAspa(aspa)
                         .addLeaks(leaks)
                         .addVerifier(statistics.verifier())

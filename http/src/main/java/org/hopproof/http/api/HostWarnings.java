@@ -35,6 +35,14 @@ final class HostWarnings {
         return this;
     }
 
+    HostWarnings addFiles(@Nullable String failure) {
+        if (failure != null) {
+            warnings.add(
+                    "admission.json may have retired keys until the disk works and the node has restarted: " + failure);
+        }
+        return this;
+    }
+
     HostWarnings addAspa(AspaStatus aspa) {
         String cause = aspa.error() == null ? "" : ": " + aspa.error();
         if (aspa.state() == AspaStatus.State.MISSING) {
