@@ -1,6 +1,7 @@
 package org.hopproof.cli;
 
 import java.io.IOException;
+import java.io.PrintStream;
 import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.NoSuchFileException;
@@ -77,7 +78,16 @@ public final class Main {
         } catch (IOException e) {
             System.exit(reportFailure(e, commandLine));
         }
-        System.exit(commandLine.execute(arguments));
+        System.exit(checkOutput(commandLine.execute(arguments), commandLine, System.out));
+    }
+
+    /** Returns the exit status. Neither the command's writer nor {@code standardOutput} raises a failed write. */
+    private static int checkOutput(int status, CommandLine commandLine, PrintStream standardOutput) {
+        if (status == ExitCode.OK && (commandLine.getOut().checkError() || standardOutput.checkError())) {
+            return reportFailure(
+                    new IOException("cannot write to the standard output, which is incomplete"), commandLine);
+        }
+        return status;
     }
 
     static CommandLine createCommandLine() {

@@ -19,6 +19,7 @@ import org.hopproof.prover.state.Change;
 import org.hopproof.prover.state.HostChanges;
 import org.hopproof.prover.state.NetworkOrigin;
 import org.hopproof.prover.state.StateCache;
+import org.hopproof.prover.state.StateStatus;
 import org.hopproof.prover.state.WriterKey;
 import org.hopproof.prover.state.proto.NetworkState;
 import org.hopproof.prover.state.proto.Writer;
@@ -73,7 +74,15 @@ public final class BackupCommand implements Callable<Integer> {
         backup.encode().save(outputFile, passphrase.readPassphrase(config.getFile()));
         Path passphraseFile = passphrase.getFile(config.getFile());
         int networkCount = backup.access().networks().size();
-        boolean hasRecoveryKey = backup.recoveryKey() != null;
+        Set<Long> keyedAsns = backup.listRecoveryKeys().stream()
+                .flatMap(key -> key.networks().stream())
+                .map(AccessFile.Network::asn)
+                .collect(Collectors.toSet());
+        List<String> keylessNetworks = backup.access().networks().stream()
+                .filter(entry -> !keyedAsns.contains(entry.asn()))
+                .map(entry -> Asn.format(Asn.fromLong(entry.asn())))
+                .toList();
+        boolean hasRecoveryKey = keylessNetworks.isEmpty();
         report.printReport(
                 new Report(
                         outputFile.toString(),
@@ -89,7 +98,10 @@ public final class BackupCommand implements Callable<Integer> {
                         + " off this machine and apart from the backup, which cannot be restored without it."
                         + (hasRecoveryKey
                                 ? "\nThe backup includes the recovery key."
-                                : "\nOnce this host is removed or moved, a restore also needs the recovery key."));
+                                : "\nOnce this host is removed or moved, a restore also needs the recovery key"
+                                        + (keyedAsns.isEmpty()
+                                                ? "."
+                                                : " of " + String.join(", ", keylessNetworks) + ".")));
         return ExitCode.OK;
     }
 
@@ -97,16 +109,24 @@ public final class BackupCommand implements Callable<Integer> {
         List<NetworkOrigin> selected = files.selectNetworks(asnText);
         Map<Integer, byte[]> ciphertexts = StateCache.readCiphertexts(files.getDataDirectory());
         Map<Integer, NetworkState> records = files.decryptRecords(files.loadIdentity(), selected, ciphertexts);
-        List<NetworkOrigin> origins = omitUnimported(selected, records.keySet());
+        List<NetworkOrigin> origins = omitDeparted(files, omitUnimported(selected, records.keySet()));
         AccessFile access = AccessFile.createForHost(origins.stream()
                 .map(origin -> createEntry(origin, records.containsKey(origin.asn())))
                 .toList());
-        AccessFile key = selectRecoveryKey(files, origins, records);
+        List<AccessFile> keys = new ArrayList<>();
+        for (AccessFile candidate : recoveryKey.listKeys(files, asnText)) {
+            AccessFile selectedKey = selectRecoveryKey(files, candidate, origins, records);
+            if (selectedKey != null) {
+                keys.add(selectedKey);
+            }
+        }
+        AccessFile key = keys.isEmpty() ? null : keys.get(0);
         if (asnText != null) {
             return new Backup(
                     null,
                     access,
                     key == null ? createRecoveryKey(files, origins.get(0)) : key,
+                    null,
                     Map.of(),
                     Map.of(),
                     files.config().budget);
@@ -117,12 +137,17 @@ public final class BackupCommand implements Callable<Integer> {
                 contents.put(file.getKey(), Files.readAllBytes(file.getValue()));
             }
         }
+        Map<Integer, byte[]> savedCiphertexts = new HashMap<>(ciphertexts);
+        savedCiphertexts
+                .keySet()
+                .retainAll(origins.stream().map(NetworkOrigin::asn).collect(Collectors.toSet()));
         return new Backup(
                 Files.readAllBytes(files.getHostFiles().locateIdentityFile()),
                 access,
                 key,
+                keys.size() > 1 ? keys.subList(1, keys.size()) : null,
                 contents,
-                ciphertexts,
+                savedCiphertexts,
                 files.config().budget);
     }
 
@@ -140,6 +165,32 @@ public final class BackupCommand implements Callable<Integer> {
         return saved;
     }
 
+    /** A restore would take back a network that has left this host while others have stayed. */
+    private List<NetworkOrigin> omitDeparted(NodeFiles files, List<NetworkOrigin> origins) throws IOException {
+        if (origins.size() == 1) {
+            return origins;
+        }
+        try (RecordSession session = RecordSession.open(files, files.loadIdentity(), origins)) {
+            if (origins.stream().allMatch(origin -> session.isDenied(origin.asn()))) {
+                return origins;
+            }
+            List<NetworkOrigin> saved = new ArrayList<>();
+            for (NetworkOrigin origin : origins) {
+                if (session.getView(origin.asn()).status() == StateStatus.REMOVED) {
+                    report.printProgress(
+                            "warning: " + Asn.format(origin.asn()) + " is left out, because it has left this host");
+                } else {
+                    saved.add(origin);
+                }
+            }
+            return saved;
+        } catch (RecordSession.LogUnavailableException e) {
+            report.printProgress(
+                    "warning: the log is unavailable, so the backup also holds any network that has left this host");
+            return origins;
+        }
+    }
+
     private static AccessFile.Network createEntry(NetworkOrigin origin, boolean hasRecord) {
         NetworkState initialRecord = origin.findInitialRecord();
         if (hasRecord || initialRecord == null) {
@@ -152,13 +203,10 @@ public final class BackupCommand implements Callable<Integer> {
         return AccessFile.Network.ofNew(initialRecord);
     }
 
-    /** Returns the recovery key at hand, with only the entries of {@code origins}; null if it has none. */
+    /** Returns {@code key} with only the working entries of {@code origins}; null if it has none. */
     private @Nullable AccessFile selectRecoveryKey(
-            NodeFiles files, List<NetworkOrigin> origins, Map<Integer, NetworkState> records) throws IOException {
-        AccessFile key = recoveryKey.findKey(files, asnText);
-        if (key == null) {
-            return null;
-        }
+            NodeFiles files, AccessFile key, List<NetworkOrigin> origins, Map<Integer, NetworkState> records)
+            throws IOException {
         Set<Long> asns =
                 origins.stream().map(origin -> Asn.toLong(origin.asn())).collect(Collectors.toSet());
         WriterKey writer = new WriterKey(key.deriveIdentity());

@@ -44,10 +44,13 @@ record HostMove(NodeFiles files, List<RecoveryKey> recoveryKeys, ReportOptions r
     int replaceHostKey() throws IOException {
         Identity oldKey = loadIntactKey();
         PendingFile keyFile = new PendingFile(files.getHostFiles().getIdentityFile());
-        boolean isRepeated = keyFile.exists();
-        Identity newKey = isRepeated ? Identity.load(keyFile.getPath()) : Identity.generate();
+        Identity newKey = Identity.generate();
         List<NetworkOrigin> origins =
                 files.selectNetworks(Objects.requireNonNullElse(oldKey, newKey).getFingerprint(), null);
+        // A copy of the disk may have the key of an interrupted move, so it only serves to reach the new one.
+        if (keyFile.exists() && finishInterruptedMove(oldKey, origins)) {
+            return replaceHostKey();
+        }
         Set<Integer> remaining = collectAsns(origins);
         // No write precedes the file, and a command that makes none leaves no file.
         KeySource target = () -> {
@@ -56,9 +59,6 @@ record HostMove(NodeFiles files, List<RecoveryKey> recoveryKeys, ReportOptions r
         };
         if (oldKey != null) {
             moveWithHostKey(oldKey, origins, target, remaining);
-        }
-        if (isRepeated && !remaining.isEmpty()) {
-            RecordSession.listReadable(files, newKey, origins).forEach(remaining::remove);
         }
         if (oldKey == null || remaining.size() == origins.size()) {
             moveWithRecoveryKeys(target, remaining);
@@ -70,6 +70,25 @@ record HostMove(NodeFiles files, List<RecoveryKey> recoveryKeys, ReportOptions r
                 + " 'hopproof move --as " + Asn.toLong(asn) + "' with its recovery key takes it over."));
         commitKey(keyFile);
         return origins.size() - remaining.size();
+    }
+
+    /**
+     * Moves the networks that still list {@code oldKey} to the pending key, since the log may have applied a write for it, or
+     * may still do so. Returns whether that key is now the host key, which it becomes if any record lists it.
+     */
+    boolean finishInterruptedMove(@Nullable Identity oldKey, List<NetworkOrigin> origins) throws IOException {
+        PendingFile keyFile = new PendingFile(files.getHostFiles().getIdentityFile());
+        Identity pendingKey = Identity.load(keyFile.getPath());
+        Set<Integer> remaining = collectAsns(origins);
+        if (oldKey != null) {
+            moveWithHostKey(oldKey, origins, () -> pendingKey, remaining);
+        }
+        if (remaining.size() == origins.size()
+                && RecordSession.listReadable(files, pendingKey, origins).isEmpty()) {
+            return false;
+        }
+        commitKey(keyFile);
+        return true;
     }
 
     /** Returns whether the host has one network, whose record does not list its key. */

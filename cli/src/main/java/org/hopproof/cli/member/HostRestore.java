@@ -26,6 +26,7 @@ import org.hopproof.daemon.NodeConfig;
 import org.hopproof.gateway.client.ClientProfile;
 import org.hopproof.log.directory.Admission;
 import org.hopproof.log.directory.Directory;
+import org.hopproof.log.directory.Federation;
 import org.hopproof.net.Clock;
 import org.hopproof.net.DurableFiles;
 import org.hopproof.net.Identity;
@@ -37,6 +38,7 @@ import org.hopproof.prover.state.AccessChanges;
 import org.hopproof.prover.state.AccessFile;
 import org.hopproof.prover.state.Change;
 import org.hopproof.prover.state.HostChanges;
+import org.hopproof.prover.state.NetworkOrigin;
 import org.hopproof.prover.state.StateCache;
 import org.hopproof.prover.state.StateStatus;
 import org.hopproof.prover.state.States;
@@ -70,7 +72,7 @@ final class HostRestore {
     /** Whether no restored network can have removed the host key, because this command or another init has drawn it. */
     private boolean isKeyNew;
 
-    /** The networks that have removed the backup's host key, which this host's other networks still use. */
+    /** The networks that have removed this host, while its other networks still list it. */
     private final Set<Integer> withheldAsns = new TreeSet<>();
 
     /** Checks the node's files. With {@code isReplacing} it sets aside those that are unreadable or in the way. */
@@ -80,6 +82,7 @@ final class HostRestore {
         this.source = source;
         this.isReplacing = isReplacing;
         hostFiles = files.getHostFiles();
+        restoreFile(configFile, Backup.CONFIG_ROLE, NodeConfig::load);
         Path earlierKeyFile = files.getDataDirectory().resolve(HostFiles.IDENTITY_FILE_NAME);
         isKeySaved = readIntact(hostFiles.getIdentityFile(), Identity::load) != null
                 || readIntact(earlierKeyFile, Identity::load) != null;
@@ -97,32 +100,46 @@ final class HostRestore {
         return archiveDirectory;
     }
 
+    /** Returns the source's networks, without those that have left this host. */
+    Set<Integer> getHostedAsns() {
+        return source.getAsns().stream()
+                .filter(asn -> !withheldAsns.contains(asn))
+                .collect(Collectors.toSet());
+    }
+
     /** Returns whether another machine may have this host's key. */
     boolean hasSavedHostKey() {
         return source.hostKey() != null && source.hostKey().getFingerprint().equals(hostKey.getFingerprint());
     }
 
     /** @param isMove whether a network that must list this host drops its others */
-    void restoreNetworks(List<RecoveryKey> recoveryKeys, boolean isMove) throws IOException {
+    void restoreNetworks(HostMove move, boolean isMove) throws IOException {
         Set<Integer> asns = source.getAsns();
         List<AccessFile.Network> otherEntries = readOtherEntries();
         boolean isShared = checkOldData() || !otherEntries.isEmpty();
-        writeMissingFile(files.getFederationFile(), source.files().get("federation"));
+        restoreFile(files.getFederationFile(), "federation", Federation::load);
+        AccessFile access = AccessFile.createForHost(
+                Stream.concat(otherEntries.stream(), source.entries().stream()).toList());
+        adoptPendingKey(move, access.listOrigins());
         Map<Integer, StateStatus> denials = readRecords(isMove);
         Set<Integer> unlisted = new TreeSet<>(denials.keySet());
-        if (hasSavedHostKey() && (isShared || !records.isEmpty())) {
+        boolean isKeyShared = hasSavedHostKey() && (isShared || !records.isEmpty());
+        // Like 'move', it drops no host of a network that has left, also when it is repeated under the new key.
+        boolean isPartialMove = isMove && source.hostKey() != null && !records.isEmpty();
+        if (isKeyShared || isPartialMove) {
             denials.forEach((asn, status) -> {
                 if (status != StateStatus.NOT_ADMITTED) {
                     withheldAsns.add(asn);
                 }
             });
             unlisted.removeAll(withheldAsns);
-            if (!isMove) {
-                withheldAsns.forEach(asn -> warnings.add(Asn.format(asn) + " has removed this host's key. To run it"
-                        + " here, replace the key with 'hopproof move', and repeat this command."));
-            }
+            withheldAsns.forEach(asn -> warnings.add(Asn.format(asn) + " has removed this host's key. To run it here, "
+                    + (isMove
+                            ? "repeat this command without --move. 'hopproof move --as " + Asn.toLong(asn)
+                                    + "' then drops its other hosts."
+                            : "replace the key with 'hopproof move', and repeat this command.")));
         }
-        listHost(recoveryKeys, unlisted, isShared, isMove);
+        listHost(move.recoveryKeys(), unlisted, isShared, isMove);
         for (int asn : unlisted) {
             // A network that is not admitted, or revoked, needs its files to be admitted.
             boolean mayBeAdmitted = denials.get(asn) != StateStatus.REMOVED && (hasSavedHostKey() || hasFirstRecord());
@@ -134,24 +151,36 @@ final class HostRestore {
         if (!isShared || source.oldBackup() != null) {
             tightenLimits(records.values());
         }
-        if (asns.stream().anyMatch(asn -> !records.containsKey(asn) && denials.get(asn) != StateStatus.REMOVED)) {
+        if (isShared) {
+            warnings.add(
+                    "A network whose limits are stricter than [budget] keeps them as an override; see 'hopproof budget show'.");
+        }
+        if (isShared
+                || asns.stream()
+                        .anyMatch(asn -> !records.containsKey(asn) && denials.get(asn) != StateStatus.REMOVED)) {
             DurableFiles.createSecretDirectory(hostFiles.keyDirectory());
             DurableFiles.writeSecret(hostFiles.getRestoredLimitsFile(), new byte[0]);
         }
         saveHostKey();
         restoreState();
         restoreSettingFiles();
-        AccessFile.createForHost(Stream.concat(otherEntries.stream(), source.entries().stream())
-                        .toList())
-                .withoutFirstRecords(records::containsKey)
-                .save(hostFiles.getAccessFile());
+        access.withoutFirstRecords(records::containsKey).save(hostFiles.getAccessFile());
     }
 
-    /** Takes over the networks that had removed the backup's host key. Call it once a move has replaced that key. */
-    void restoreWithheldNetworks(List<RecoveryKey> recoveryKeys) throws IOException {
-        hostKey = files.loadIdentity();
-        listHost(recoveryKeys, withheldAsns, true, true);
-        withheldAsns.forEach(asn -> warnings.add(describeUnlisted(asn)));
+    /** After an interrupted move, the log may list only the pending key. */
+    private void adoptPendingKey(HostMove move, List<NetworkOrigin> origins) throws IOException {
+        Identity pendingKey = readIntact(new PendingFile(hostFiles.getIdentityFile()).getPath(), Identity::load);
+        try {
+            if (pendingKey != null
+                    && !RecordSession.listReadable(files, pendingKey, origins).isEmpty()
+                    && move.finishInterruptedMove(isKeySaved ? hostKey : null, origins)) {
+                hostKey = pendingKey;
+                isKeySaved = true;
+                isKeyNew = false;
+            }
+        } catch (RecordSession.LogUnavailableException e) {
+            warnings.add("A move was interrupted. Repeat it once the log is available.");
+        }
     }
 
     /** Removes from {@code unlisted} the networks that a recovery key opens. */
@@ -187,6 +216,14 @@ final class HostRestore {
             checkReplacing(String.valueOf(e.getMessage()));
             archiveFile(file);
             return null;
+        }
+    }
+
+    /** Writes the source's file of {@code role}, if it has one, unless {@code file} is intact. */
+    private void restoreFile(Path file, String role, FileLoader<?> loader) throws IOException {
+        byte[] content = source.files().get(role);
+        if (content != null && readIntact(file, loader) == null) {
+            writeMissingFile(file, content);
         }
     }
 
@@ -374,19 +411,57 @@ final class HostRestore {
             warnings.add("The node imports the backup's state. Check the customers with 'hopproof policy show', since"
                     + " the log of an earlier version does not show their changes.");
         }
-        if (hasSavedHostKey() && !source.cachedRecords().isEmpty()) {
-            try (StateCache cache = StateCache.open(dataDirectory, Clock.SYSTEM)) {
-                Map<Integer, byte[]> missing = new HashMap<>(source.cachedRecords());
-                missing.keySet()
-                        .removeAll(StateCache.readCiphertexts(dataDirectory).keySet());
-                cache.saveRecords(missing);
+        Identity savedKey = source.hostKey();
+        if (savedKey == null || source.cachedRecords().isEmpty()) {
+            return;
+        }
+        Map<Integer, NetworkState> savedRecords =
+                files.decryptRecords(savedKey, source.origins(), source.cachedRecords());
+        if (hasSavedHostKey()) {
+            restoreCache(savedRecords);
+            return;
+        }
+        savedRecords.forEach((asn, saved) -> {
+            NetworkState logged = records.get(asn);
+            if (logged != null && !States.includesWrites(logged, saved)) {
+                warnings.add(
+                        "The log has lost changes of " + Asn.format(asn) + " that the backup has under another host"
+                                + " key. Restore it to an empty directory, and compare 'hopproof policy show-stored' there.");
             }
+        });
+    }
+
+    /** Caches each of {@code savedRecords} that has a write which this disk lacks. The node compares it with the log's. */
+    private void restoreCache(Map<Integer, NetworkState> savedRecords) throws IOException {
+        Path dataDirectory = files.getDataDirectory();
+        try (StateCache cache = StateCache.open(dataDirectory, Clock.SYSTEM)) {
+            Map<Integer, NetworkState> cachedRecords =
+                    files.decryptRecords(hostKey, source.origins(), StateCache.readCiphertexts(dataDirectory));
+            Map<Integer, byte[]> restored = new HashMap<>();
+            for (NetworkState saved : savedRecords.values()) {
+                int asn = saved.getAsn();
+                NetworkState cached = cachedRecords.get(asn);
+                if (cached != null && States.includesWrites(cached, saved)) {
+                    continue;
+                }
+                NetworkState logged = records.get(asn);
+                if (cached != null
+                        && !States.includesWrites(saved, cached)
+                        && (logged == null || !States.includesWrites(logged, cached))) {
+                    Path cacheFile = dataDirectory.resolve(StateCache.FILE_NAME);
+                    checkReplacing(
+                            cacheFile + " has changes of " + Asn.format(asn) + " that conflict with the backup's");
+                    copyToArchive(cacheFile);
+                }
+                restored.put(asn, requireNonNull(source.cachedRecords().get(asn)));
+            }
+            cache.saveRecords(restored);
         }
     }
 
     private void restoreSettingFiles() throws IOException {
         Path admissionFile = hostFiles.getAdmissionFile();
-        writeMissingFile(admissionFile, source.files().get("admission"));
+        restoreFile(admissionFile, "admission", Admission::load);
         NetworkState initialRecord = source.origins().get(0).findInitialRecord();
         if (source.origins().size() == 1 && initialRecord != null && !Files.exists(admissionFile)) {
             States.getKeys(initialRecord)

@@ -3,7 +3,6 @@ package org.hopproof.cli.member;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.Callable;
-import java.util.stream.Stream;
 import org.hopproof.net.Fingerprint;
 import org.hopproof.prover.state.NetworkOrigin;
 import org.hopproof.prover.store.DataDirectoryLock;
@@ -42,11 +41,12 @@ public final class MoveCommand implements Callable<Integer> {
         NodeFiles files = config.loadFiles();
         HostMove move = new HostMove(
                 files,
-                Stream.ofNullable(recoveryKey.findKey(files, asnText))
+                recoveryKey.listKeys(files, asnText).stream()
                         .map(RecoveryKey::of)
                         .toList(),
                 report);
-        try (DataDirectoryLock ignored = files.lockStoppedNode()) {
+        try (DataDirectoryLock ignoredCommandLock = files.lockCommands();
+                DataDirectoryLock ignored = files.lockStoppedNode()) {
             int networkCount = 1;
             // Another machine may have a removed key.
             List<NetworkOrigin> selected = asnText == null ? List.of() : files.selectNetworks(asnText);

@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
 import org.hopproof.core.BadInputException;
 import org.hopproof.core.Labels;
 import org.hopproof.core.path.Asn;
@@ -84,6 +85,19 @@ record NodeFiles(NodeConfig config) {
         return getHostFiles().keyDirectory().resolve(AccessFile.RECOVERY_KEY_NAME);
     }
 
+    /** Returns the recovery keys that are on this machine under their default names. */
+    List<Path> listRecoveryKeyFiles() throws IOException {
+        Path directory = getHostFiles().keyDirectory();
+        if (!Files.isDirectory(directory)) {
+            return List.of();
+        }
+        try (Stream<Path> entries = Files.list(directory)) {
+            return entries.filter(file -> String.valueOf(file.getFileName()).matches("recovery(-[0-9]+)?\\.key"))
+                    .sorted()
+                    .toList();
+        }
+    }
+
     /** Returns where {@code init} writes the profile with {@code access}. */
     Path getProfileFile(Access access) {
         return config.resolvePath(getProfileName(access));
@@ -106,10 +120,15 @@ record NodeFiles(NodeConfig config) {
         return getHostFiles().readIdentity();
     }
 
+    /** Waits for the other commands, which share the pending files. Take it before {@link #lockStoppedNode}. */
+    DataDirectoryLock lockCommands() throws IOException {
+        DurableFiles.createSecretDirectory(getDataDirectory());
+        return DataDirectoryLock.acquireCommandLock(getDataDirectory());
+    }
+
     /** Raises {@link BadInputException} while the node runs. */
     DataDirectoryLock lockStoppedNode() throws IOException {
-        DurableFiles.createSecretDirectory(getDataDirectory());
-        return DataDirectoryLock.acquire(getDataDirectory());
+        return DataDirectoryLock.acquireNow(getDataDirectory());
     }
 
     /** Returns the network of {@code --as}, or all if that is null. */

@@ -135,8 +135,23 @@ final class RecordSession implements Closeable {
         return new RecordSession(files, key, origins, List.of(), true);
     }
 
-    /** Opens a session with the host's key, beside the node if that runs, and otherwise in its stead. */
+    /**
+     * Opens a session with the host's key, beside the node if that runs, and otherwise in its stead. It excludes other
+     * commands, so read the files that they replace only once it is open.
+     */
     static RecordSession openForNode(NodeFiles files, List<NetworkOrigin> origins) throws IOException {
+        DataDirectoryLock commandLock = files.lockCommands();
+        try {
+            RecordSession session = openWithHostKey(files, origins);
+            session.resources.addLast(commandLock);
+            return session;
+        } catch (IOException | RuntimeException e) {
+            commandLock.close();
+            throw e;
+        }
+    }
+
+    private static RecordSession openWithHostKey(NodeFiles files, List<NetworkOrigin> origins) throws IOException {
         DataDirectoryLock lock;
         try {
             lock = files.lockStoppedNode();

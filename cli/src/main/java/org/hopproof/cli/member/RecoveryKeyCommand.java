@@ -46,11 +46,11 @@ public final class RecoveryKeyCommand {
             throws IOException {
         NodeFiles files = config.loadFiles();
         PendingFile file = PendingFile.ofOutput(outputFile == null ? files.getRecoveryKeyFile(asnText) : outputFile);
-        if (Files.exists(file.target())) {
-            throw new BadInputException(file.target() + " already exists; move it away, or name another --output");
-        }
+        checkAbsent(file.target());
         List<NetworkOrigin> origins = files.selectNetworks(asnText);
         try (RecordSession session = RecordSession.openForNode(files, origins)) {
+            // The command for which this one has waited may have written it.
+            checkAbsent(file.target());
             List<NetworkOrigin> hosted = origins.stream()
                     .filter(origin -> !session.isDenied(origin.asn()))
                     .toList();
@@ -68,6 +68,12 @@ public final class RecoveryKeyCommand {
                     "Wrote the recovery key of " + selected.size() + " network(s) to " + file.target()
                             + ". Move it off this machine: it is not encrypted, and gives full control."
                             + "\nEarlier recovery keys no longer work, also those inside backups.");
+        }
+    }
+
+    private static void checkAbsent(Path file) {
+        if (Files.exists(file)) {
+            throw new BadInputException(file + " already exists; move it away, or name another --output");
         }
     }
 

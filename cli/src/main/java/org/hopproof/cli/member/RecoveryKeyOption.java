@@ -3,6 +3,7 @@ package org.hopproof.cli.member;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import org.hopproof.prover.state.AccessFile;
 import org.jspecify.annotations.Nullable;
@@ -14,23 +15,30 @@ final class RecoveryKeyOption {
             names = "--recovery-key",
             paramLabel = "FILE",
             description = "The recovery key. Default: " + AccessFile.RECOVERY_KEY_NAME
-                    + " beside the configuration, if it is still there.")
+                    + " and recovery-ASN.key beside the configuration, if they are still there.")
     private @Nullable Path file;
 
     boolean isGiven() {
         return file != null;
     }
 
-    @Nullable
-    AccessFile findKey(NodeFiles files, @Nullable String asnText) throws IOException {
+    /** Returns the given key, or else the one on this machine for {@code asnText}; if that is null, all of them. */
+    List<AccessFile> listKeys(NodeFiles files, @Nullable String asnText) throws IOException {
         if (file != null) {
-            return RecoveryKey.loadFile(file);
+            return List.of(RecoveryKey.loadFile(file));
+        }
+        if (asnText == null) {
+            List<AccessFile> keys = new ArrayList<>();
+            for (Path keyFile : files.listRecoveryKeyFiles()) {
+                keys.add(RecoveryKey.loadFile(keyFile));
+            }
+            return keys;
         }
         for (Path candidate : List.of(files.getRecoveryKeyFile(asnText), files.getRecoveryKeyFile())) {
             if (Files.exists(candidate)) {
-                return RecoveryKey.loadFile(candidate);
+                return List.of(RecoveryKey.loadFile(candidate));
             }
         }
-        return null;
+        return List.of();
     }
 }

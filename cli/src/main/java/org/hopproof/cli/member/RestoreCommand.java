@@ -12,6 +12,7 @@ import java.util.stream.Stream;
 import org.hopproof.cli.DaemonUser;
 import org.hopproof.core.BadInputException;
 import org.hopproof.daemon.NodeConfig;
+import org.hopproof.net.DurableFiles;
 import org.hopproof.prover.store.DataDirectoryLock;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -58,21 +59,21 @@ public final class RestoreCommand implements Callable<Integer> {
         });
         NodeFiles files = prepareConfig(source);
         List<RecoveryKey> keys = Stream.concat(
-                        Stream.ofNullable(recoveryKey.findKey(files, null)).map(RecoveryKey::of),
-                        source.recoveryKeys().stream())
+                        recoveryKey.listKeys(files, null).stream().map(RecoveryKey::of), source.recoveryKeys().stream())
                 .toList();
-        try (DataDirectoryLock ignored = files.lockStoppedNode()) {
+        try (DataDirectoryLock ignoredCommandLock = files.lockCommands();
+                DataDirectoryLock ignored = files.lockStoppedNode()) {
             HostRestore restore = new HostRestore(config.getFile(), files, source, isReplacing);
-            restore.restoreNetworks(keys, isMove);
+            HostMove move = new HostMove(files, keys, report);
+            restore.restoreNetworks(move, isMove);
             if (isMove) {
-                moveNetworks(new HostMove(files, keys, report), source, restore.hasSavedHostKey());
-                restore.restoreWithheldNetworks(keys);
+                moveNetworks(move, restore.getHostedAsns(), restore.hasSavedHostKey());
             }
             String opening = usedPassphrase.get();
             if (opening != null) {
                 PassphraseOption.saveDefaultIfMissing(config.getFile(), opening);
             }
-            printReport(source.origins().size(), restore.findArchiveDirectory(), restore.getWarnings());
+            printReport(restore.getHostedAsns().size(), restore.findArchiveDirectory(), restore.getWarnings());
         }
         return ExitCode.OK;
     }
@@ -92,16 +93,40 @@ public final class RestoreCommand implements Callable<Integer> {
             }
             defaults.save(configFile);
         }
+        byte[] savedConfig = source.files().get(Backup.CONFIG_ROLE);
+        try {
+            config.loadFilesForReading();
+        } catch (BadInputException e) {
+            if (savedConfig == null) {
+                throw e;
+            }
+            if (!isReplacing) {
+                throw new BadInputException(e.getMessage() + "; give --replace to restore anyway", e);
+            }
+            return loadSavedConfig(savedConfig);
+        }
         return config.loadFiles();
     }
 
+    /** Leaves the damaged file to {@link HostRestore}, which replaces it once the node is locked. */
+    private NodeFiles loadSavedConfig(byte[] savedConfig) throws IOException {
+        PendingFile file = new PendingFile(config.getFile());
+        try {
+            DurableFiles.writeSecret(file.getPath(), savedConfig);
+            NodeFiles files = NodeFiles.load(file.getPath());
+            DaemonUser.checkCurrentUser(files.getHostFiles().locateIdentityFile());
+            return files;
+        } finally {
+            file.discard();
+        }
+    }
+
     /** The machine on which the backup was taken has the saved host key, so only a new key stops it. */
-    private static void moveNetworks(HostMove move, RestoreSource source, boolean hasSavedHostKey) throws IOException {
+    private static void moveNetworks(HostMove move, Set<Integer> asns, boolean hasSavedHostKey) throws IOException {
         if (hasSavedHostKey) {
             move.replaceHostKey();
             move.updateProfiles();
         } else {
-            Set<Integer> asns = source.getAsns();
             move.moveNetworks(move.files().selectNetworks(null).stream()
                     .filter(origin -> asns.contains(origin.asn()))
                     .toList());

@@ -10,7 +10,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.hopproof.core.BadInputException;
 import org.hopproof.net.Identity;
 import org.hopproof.prover.budget.BudgetSettings;
@@ -53,7 +52,7 @@ record RestoreSource(
                 parseHostKey(input, backup.hostKey()),
                 backup.access().listOrigins(),
                 backup.access().networks(),
-                Stream.ofNullable(backup.recoveryKey()).map(RecoveryKey::of).toList(),
+                backup.listRecoveryKeys().stream().map(RecoveryKey::of).toList(),
                 backup.files(),
                 backup.cachedRecords(),
                 backup.limits(),

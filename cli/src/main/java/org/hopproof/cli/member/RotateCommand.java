@@ -210,12 +210,12 @@ public final class RotateCommand {
             // It applies only if this command imports the network, whose stored secrets may then be outdated.
             origin = old.withRevocation(routerCredential, operatorCredential, readLoggedSequence(files, old));
         }
-        Change change = AccessChanges.replaceCredential(Access.ROUTER, routerCredential)
-                .andThen(AccessChanges.replaceCredential(Access.OPERATOR, operatorCredential))
-                .andThen(AccessChanges.closeBudget())
-                .andThen(HostMove.createChange(files.loadIdentity()))
-                .withForce();
         try (RecordSession session = RecordSession.openForNode(files, List.of(origin))) {
+            Change change = AccessChanges.replaceCredential(Access.ROUTER, routerCredential)
+                    .andThen(AccessChanges.replaceCredential(Access.OPERATOR, operatorCredential))
+                    .andThen(AccessChanges.closeBudget())
+                    .andThen(HostMove.createChange(files.loadIdentity()))
+                    .withForce();
             replaceCredentials(
                     files,
                     session,

@@ -96,18 +96,20 @@ public final class StandbyCommand {
             throws IOException {
         NodeFiles files = config.loadFiles();
         Address address = parseHostAddress("--address", addressText);
-        if (Files.exists(outputFile)) {
-            throw new BadInputException("--output " + outputFile + " already exists; name another file");
-        }
+        checkAbsent(outputFile);
         Address localAddress = localAddressText == null ? null : parseHostAddress("--local-address", localAddressText);
         if (address.equals(localAddress)) {
             throw new BadInputException("--address " + address + " is a host of the network already");
         }
         NetworkOrigin origin = files.selectNetwork(network.asnText);
         PendingFile file = PendingFile.ofOutput(outputFile);
-        AccessFile key = selectInvitationKey(file, origin, address);
-        WriterKey standby = new WriterKey(key.deriveIdentity());
+        Fingerprint fingerprint;
         try (RecordSession session = RecordSession.openForNode(files, List.of(origin))) {
+            // The command for which this one has waited may have written it.
+            checkAbsent(outputFile);
+            AccessFile key = selectInvitationKey(file, origin, address);
+            WriterKey standby = new WriterKey(key.deriveIdentity());
+            fingerprint = standby.getFingerprint();
             NetworkState known = session.findRecord(origin.asn());
             createInvitation(files, known == null ? origin.findInitialRecord() : known, key, address)
                     .save(file.getPath());
@@ -117,10 +119,16 @@ public final class StandbyCommand {
                     List.of(file));
         }
         report.printReport(
-                new ChangeReport(Asn.toLong(origin.asn()), address.toString(), standby.getFingerprint(), true, true),
+                new ChangeReport(Asn.toLong(origin.asn()), address.toString(), fingerprint, true, true),
                 "Added the standby at " + address + ".\nCopy " + outputFile
                         + ", which is secret, to that machine and run there:"
                         + "\n  hopproof standby join --input " + outputFile.getFileName() + " --directory DIR");
+    }
+
+    private static void checkAbsent(Path outputFile) {
+        if (Files.exists(outputFile)) {
+            throw new BadInputException("--output " + outputFile + " already exists; name another file");
+        }
     }
 
     /** The record may list the key of an interrupted command. */
@@ -289,7 +297,8 @@ public final class StandbyCommand {
     void importData(@Mixin ConfigOption config, @Mixin NetworkOption network, @Mixin ReportOptions report)
             throws IOException {
         NodeFiles files = config.loadFiles();
-        try (DataDirectoryLock ignored = files.lockStoppedNode()) {
+        try (DataDirectoryLock ignoredCommandLock = files.lockCommands();
+                DataDirectoryLock ignored = files.lockStoppedNode()) {
             List<NetworkOrigin> imports = files.selectNetworks(network.asnText).stream()
                     .filter(NetworkImport.class::isInstance)
                     .<NetworkOrigin>map(

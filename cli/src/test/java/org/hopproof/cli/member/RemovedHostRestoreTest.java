@@ -67,7 +67,7 @@ class RemovedHostRestoreTest extends MemberTestBase {
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void keyThatOneOfTwoNetworksHasRemovedIsReplacedForBoth(boolean isOneCommand) throws IOException {
+    void keyThatOneOfTwoNetworksHasRemovedIsReplacedForBoth(boolean isMove) throws IOException {
         startNode("first");
         addStandby("second");
         runInit("other", Integer.toString(OTHER_ASN));
@@ -79,8 +79,9 @@ class RemovedHostRestoreTest extends MemberTestBase {
         Fingerprint removed = loadFingerprint("first");
         run("standby remove --config @second/node.toml --fingerprint " + removed);
 
-        if (isOneCommand) {
-            run(formatRestore("new") + " --move");
+        if (isMove) {
+            assertThat(run(formatRestore("new") + " --move")).contains("without --move");
+            run(formatRestore("new"));
         } else {
             assertThat(run(formatRestore("new"))).contains("has removed this host's key");
             assertThat(listHosts(startNode("second"))).doesNotContain(removed);

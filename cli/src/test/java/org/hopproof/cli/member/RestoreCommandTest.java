@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import org.hopproof.core.BadInputException;
+import org.hopproof.net.FileTrees;
 import org.hopproof.net.Fingerprint;
 import org.hopproof.net.Json;
 import org.hopproof.prover.Prover;
@@ -55,6 +56,30 @@ class RestoreCommandTest extends MemberTestBase {
             assertThat(getPath("new/" + name)).hasSameBinaryContentAs(getPath("first/" + name));
         }
         assertThat(getPath("new/recovery.key")).doesNotExist();
+    }
+
+    @Test
+    void backupReturnsAChangeThatTheLogAndAFilledCacheLack() throws IOException {
+        startNode("first");
+        stopDaemons();
+        FileTrees.copySecret(getPath("log/data"), getPath("log.disk"));
+        startLog();
+        startNode("first").submitChange(AccessChanges.setBlocked(64509, true)).join();
+        saveBackup("");
+        stopDaemons();
+        FileTrees.delete(getPath("first/data"));
+        FileTrees.delete(getPath("log/data"));
+        FileTrees.copySecret(getPath("log.disk"), getPath("log/data"));
+        run("log force-recovery --config @log/log.toml --key @log/federation.key --accept-data-loss");
+        startLog();
+        assertThat(startNode("first").getBudget().createReport().blockedQueriers())
+                .isEmpty();
+        stopNodes();
+
+        run(formatRestore("first"));
+
+        assertThat(startNode("first").getBudget().createReport().blockedQueriers())
+                .containsExactly(64509L);
     }
 
     @Test
@@ -130,7 +155,8 @@ class RestoreCommandTest extends MemberTestBase {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"host.pem", "access.json", "operator.toml"})
+    @ValueSource(
+            strings = {"host.pem", "access.json", "operator.toml", "node.toml", "federation.toml", "admission.json"})
     void setsADamagedFileAsideOnlyOnRequest(String name) throws IOException {
         startNode("first");
         saveBackup("");
@@ -277,20 +303,22 @@ class RestoreCommandTest extends MemberTestBase {
     }
 
     @Test
-    void moveThatWasInterruptedAfterItsWriteFinishesWithTheSameKey() throws IOException {
+    void moveThatWasInterruptedAfterItsWriteFinishesWithoutTheRecoveryKey() throws IOException {
         startNode("first");
         stopNodes();
         Files.delete(getPath("first/recovery.key"));
         Path keyFile = getPath("first/host.pem");
         byte[] oldKey = Files.readAllBytes(keyFile);
         run("move --config @first/node.toml");
-        Fingerprint expected = loadFingerprint("first");
+        Fingerprint pending = loadFingerprint("first");
         Files.move(keyFile, new PendingFile(keyFile).getPath());
         Files.write(keyFile, oldKey);
 
         run("move --config @first/node.toml");
 
-        assertThat(listHosts(startNode("first"))).containsExactly(expected);
+        assertThat(listHosts(startNode("first")))
+                .containsExactly(loadFingerprint("first"))
+                .doesNotContain(pending);
     }
 
     @Test

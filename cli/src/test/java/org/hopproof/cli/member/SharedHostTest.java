@@ -1,15 +1,18 @@
 package org.hopproof.cli.member;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.hopproof.net.Polling.waitUntil;
 
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
+import org.hopproof.prover.Prover;
 import org.hopproof.prover.ProverGroup;
 import org.hopproof.prover.ProverStatus.State;
 import org.hopproof.prover.budget.BudgetSettings;
 import org.hopproof.prover.state.Change;
+import org.hopproof.prover.state.States;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -50,6 +53,67 @@ class SharedHostTest extends MemberTestBase {
         assertThat(provers.findProver(OTHER_ASN).getBudget().createReport().settings())
                 .isEqualTo(BudgetSettings.DEFAULT);
         assertThat(listHosts(provers.findProver(ASN))).containsExactly(loadFingerprint("shared"));
+    }
+
+    /** Makes {@code first} the only host of both networks, with a recovery key of each. */
+    private void addOtherNetwork() {
+        run("restore --config @first/node.toml --input @shared/recovery.key --move");
+        run("recovery-key create --config @first/node.toml --as " + OTHER_ASN);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"before the backup", "before the backup and a move", "after the backup"})
+    void repeatedRestoreWithMoveLeavesADepartedNetwork(String departure) throws IOException {
+        addOtherNetwork();
+        run(
+                "standby add --config @first/node.toml --as 4200000000 --address second.example.net:8475 --output @invitation");
+        run("standby join --input @invitation --directory @second" + createListenOptions());
+        saveBackup("");
+        run("standby remove --config @second/node.toml --fingerprint " + loadFingerprint("first"));
+        if (departure.startsWith("before")) {
+            saveBackup("");
+        }
+        if (departure.endsWith("move")) {
+            run("move --config @first/node.toml");
+        }
+
+        run(formatRestore("new") + " --move");
+        run(formatRestore("new") + " --move");
+
+        NodeFiles files = loadFiles("second");
+        assertThat(RecordSession.listReadable(files, files.loadIdentity(), files.selectNetworks(null)))
+                .containsExactly(ASN);
+        waitForState(launchNode("new").getProvers().findProver(OTHER_ASN), State.NO_POLICY);
+    }
+
+    @Test
+    void backupHoldsEachRecoveryKeyOnTheMachineAndNamesTheMissingOnes() throws IOException {
+        addOtherNetwork();
+        saveBackup("");
+        Files.delete(getPath("first/recovery-64505.key"));
+        assertThat(run("backup --config @first/node.toml --output @partial"))
+                .contains("needs the recovery key of AS64505")
+                .doesNotContain("includes the recovery key");
+        run("move --config @first/node.toml");
+
+        run(formatRestore("new") + " --move");
+
+        ProverGroup provers = launchNode("new").getProvers();
+        waitForState(provers.findProver(ASN), State.READY);
+        waitForState(provers.findProver(OTHER_ASN), State.NO_POLICY);
+    }
+
+    @Test
+    void restoreWithTheKeyOfAnotherNetworkKeepsTheLimitsOfALostConfiguration() throws IOException {
+        addOtherNetwork();
+        Files.delete(getPath("first/node.toml"));
+
+        run("restore --config @first/node.toml --input @first/recovery-64505.key");
+
+        changeAddresses("first");
+        Prover prover = startNode("first");
+        waitUntil(() -> States.getConfiguredLimits(prover.findRecord()).equals(BudgetSettings.DEFAULT));
+        assertThat(States.getLimits(prover.findRecord())).isEqualTo(LIMITS);
     }
 
     @Test
