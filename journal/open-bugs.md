@@ -27,16 +27,6 @@ After a fix, delete the bug's script, its lines in `cases.txt`, its row in the R
 - **Repeated:** 2 of 2. **Control** (no step): refused.
 - **Cause:** no write removes `previous_token_key` after its overlap, and `Budget.isInOverlap` reads only the wall clock. A machine that boots with an early date should therefore revive it at any later time.
 
-### A node that starts during a `--config` command exits with 2, so systemd leaves it down
-
-- **Script:** `history/command_blocks_node_start.py [--control]`, 45 s.
-- **Kind:** crash. **Promise:** the units restart a failed daemon, and exit status 2 means bad input; these commands work with or without a running node.
-- **Trigger:** the node has crashed or is being restarted, and `rotate keys` begins 0.5 s before its next start.
-- **Expected:** the node starts, or exits with a status that is retried. **Got:** status 2 and "a node is running on .../data; stop it first", although none is. The unit has `RestartPreventExitStatus=2`; the script runs no systemd.
-- **Repeated:** 2 of 2. **Control** (the start follows the command): the node becomes ready.
-- **Cause:** `RecordSession.openForNode` takes the node's lock whenever it is free, and holds it for the whole command. `DataDirectoryLock.acquire` does not wait, and raises `BadInputException`.
-  `rotate credential`, `standby add`, `standby remove` and `recovery-key create` open the same session.
-
 ## The connectors
 
 ### With two routers, the limit keeps a large leak in use although every prefix has a valid route
@@ -82,62 +72,6 @@ After a fix, delete the bug's script, its lines in `cases.txt`, its row in the R
 
 ## The operator's tools
 
-### `restore --move` of a shared host takes back a network that has left it, and evicts its host
-
-- **Script:** `record/restore_takes_departed_network.py`
-- Lost access, outage. recovery.md: `move` leaves alone networks that have left; `restore --move` drops hosts "as 'move' does". No fault is needed.
-- Trigger: a network leaves by `standby add` and `standby remove`. The shared host is backed up **after** that, with its recovery key, and restored with `--move`.
-- Expected: only the remaining network moves. Got: "Restored 2 network(s)" without a warning. The departed network's own host is `moved`, and the host that it had removed serves it.
-- Cause: `BackupCommand.readBackup` saves every entry of `access.json`. `HostRestore.restoreNetworks` gives every denied network to the recovery key; only `HostMove.replaceHostKey` exempts those that have left. By the code, a plain `restore` lists the removed key again.
-
-### After a forced recovery, the host with the later record is locked out, and each remedy demands the other
-
-- **Script:** `record/forced_recovery_locks_out_host.py`
-- Hang. recovery.md: "The log lost the addition of that host: restore it with the recovery key; its cache stays".
-- Trigger: `move`, then a change of providers. A forced recovery from a replica with a damaged `raft.wal` and a complete history, as step 1 allows.
-- Expected: the recovery key lists the host. Got: the node is `moved`, refuses `policy set` and advises `restore`. `restore`, `restore --move` and `move` exit with 1 and advise `policy set`. With a change of customers instead (the control), the remedy works.
-- Cause: `RecoveryKey.submitChanges` opens a session without the cache. Its status is `COMMITMENT_LOST`, in which `StateSynchronizer.selectRequests` refuses a change of hosts. It resembles the [waiting import](bug-waiting-import-has-no-remedy.md), whose fix came later and may apply.
-
-### A repeated `restore --move` gives the network back to the replaced host for a while
-
-- **Script:** `record/repeated_restore_relists_old_key.py`
-- Security. An interrupted command can be repeated, and a removed host can neither read nor change the record.
-- Trigger: `restore --move` of a backup with its recovery key is killed after its write, and repeated. The old machine still runs, as after a theft. The script stalls the repetition's disk to widen the interval between its two writes.
-- Expected: the old host stays out. Got: it goes from `moved` to `ready`, and its change of policy is acknowledged.
-- Cause: `HostRestore` ignores `.host.pem.pending`. `host.pem` is the backup's key, so `prepareListing` makes that key the only host, and `replaceHostKey` then moves a second time. Compare [this fix](bug-restore-relists-removed-host.md).
-
-### `move` lists the key of an abandoned `move`, which every copy of the disk has
-
-- **Script:** `record/move_reuses_abandoned_key.py`
-- Security. recovery.md: `move` lists a new host key; it is the manual's rotation after a theft.
-- Trigger: a `move` is killed before its write, and the node goes on with its old key. The disk is copied. A later `move` rotates the host key.
-- Expected: the copy is locked out. Got: without a recovery key, the copy's `move` succeeds, and a second one evicts the real host.
-- Cause: `HostMove.replaceHostKey` reuses `.host.pem.pending` of any age, even if no record lists it. Nothing deletes or reports that file.
-
-### A shared host's backup omits `recovery-ASN.key`, and says "The backup includes the recovery key"
-
-- **Script:** `record/backup_omits_recovery_key.py`
-- Lost data. recovery.md: the backup holds the recovery key if that is on the machine.
-- Trigger: `recovery-key create --as`, which `backup --as` demands. Both keys are beside `node.toml`. `backup`, `move`, and the loss of the machine.
-- Expected: the backup restores both networks, or warns. Got: it restores only one. The other's only key was on the lost machine, and `restore --move` fails after it has moved the first.
-- Cause: `RecoveryKeyOption.findKey(files, null)` reads only `recovery.key`, and `hasRecoveryKey` is true for a key of any one network. The same message appears for every host that has gained a network by `restore`.
-
-### Two overlapping runs of `recovery-key create` leave no working recovery key
-
-- **Script:** `record/overlapping_recovery_keys.py`
-- Lost data. The recovery key alone restores a network, and a command can be repeated.
-- Trigger: a run stalls for 12 s on its output disk, and the operator repeats it. The node is running.
-- Expected: the file that a run reports works. Got: the repetition exits with 0. The first run then lists its own key, which no disk has, and fails with only "no such file". `status` has no warning, and a later `restore` is refused.
-- Cause: beside a running node the commands take no lock, and share one `PendingFile` path. `rotate credential`, `rotate all` and `standby add` have the same pattern (not run).
-
-### An interrupted `restore --move` cannot be repeated without the recovery key
-
-- **Script:** `record/restore_move_not_repeatable.py`
-- Promise. recovery.md: "If one is interrupted, repeat it".
-- Trigger: the command is killed after its write. The recovery key is off the machine, as the manual demands, and the first run did not need it.
-- Got: the old host is dropped, the new one is `moved`, and each repetition fails with "the log accepts none of the keys at hand". By the code, a plain `move` finishes it.
-- Cause: `HostRestore` ignores `.host.pem.pending`, and `readRecords` tries only `host.pem`.
-
 ### A forced recovery that loses a listing leaves a provider unprovable for up to 7 days, and drops the claim for good
 
 - **Script:** `record/forced_recovery_drops_provider.py`
@@ -154,14 +88,6 @@ After a fix, delete the bug's script, its lines in `cases.txt`, its row in the R
 - Got: routes over the peering go from `valid` to `peering_unconfirmed`. Neither `restore` nor `status` warns. By the code, a raised `guess_limit` falls to 32 too.
 - Cause: `RestoreCommand.prepareConfig` writes defaults that the operator never chose, and `tightenLimits` warns only if the file changes.
 
-### `restore` silently discards a backup's later record if the node has started once
-
-- **Script:** `record/restore_ignores_later_record.py`
-- Lost data. Old disks and backups lose no acknowledged change, and the cached record exists for the case that the log loses a change.
-- Trigger: a forced recovery loses a change, and the host its `data/`. The node starts, as under systemd. The operator stops it and runs `restore --replace`.
-- Expected: the change returns, as it does if the node has not started (the control), or a conflict or warning. Got: exit status 0, no warning, and the earlier policy.
-- Cause: `HostRestore.restoreState` skips each network that the cache has, without comparing the records.
-
 ### A shared host is unhealthy for good after a network has left it
 
 - **Script:** `record/departed_network_fails_health.py`
@@ -169,29 +95,6 @@ After a fix, delete the bug's script, its lines in `cases.txt`, its row in the R
 - Trigger: `backup --as` and `restore --move` elsewhere. The old host restarts and runs `move`.
 - Got: `/health` returns 503, and `status --wait` of the remaining network exits with 1 and advises taking the other back. No command removes a network from a host.
 - Cause: `access.json` keeps the entry, and each network that is not `ready` is a problem of the host.
-
-### On a full disk, redirected exports write nothing and exit with 0
-
-- **Script:** `record/full_disk_export_succeeds.py`
-- Promise. cli.md: the exit status is 1 after a failure.
-- Trigger: `tokens export`, `policy show`, `policy show-stored` or `status --metrics-credential` with `> FILE` on a full disk.
-- Got: an empty file, no message, exit status 0. A script then reloads its router without tokens, or keeps an empty copy of the policy.
-- Cause: `Main.main` never calls `checkError` on the output.
-
-### A restore on a shared host raises `guess_limit` of all its networks from 0 to 32
-
-- **Script:** `record/shared_restore_loosens_budget.py`
-- Security. A restore keeps the stricter of each budget limit.
-- Trigger: a shared host loses `node.toml`, and is restored with the recovery key of one network. The log is up.
-- Got: the defaults apply to both networks, without a warning. With a key of both networks (the control) the limit stays 0.
-- Cause: `HostRestore.restoreNetworks` skips `tightenLimits` if `isShared`, and `keepLimits` runs only for a network that does not list the host yet.
-
-### `restore --replace` does not replace a damaged `node.toml`, `federation.toml` or `admission.json`
-
-- **Script:** `record/restore_replace_keeps_damaged_files.py`
-- Promise. recovery.md: `--replace` moves an unreadable file aside.
-- Got: exit status 2 for the first two. For `admission.json` it is 0, and the damaged file stays.
-- Cause: these use `writeMissingFile` without `readIntact`.
 
 ## The core: histories that held
 

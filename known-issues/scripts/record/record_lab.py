@@ -50,13 +50,6 @@ def run_command(*arguments, check=True, wrapper=()):
     return result
 
 
-def create_kill_wrapper(rename_number, path=None):
-    """Returns a wrapper that kills a command before its rename number `rename_number`, counting only `path` if given."""
-    calls = "rename,renameat,renameat2"
-    return ["strace", "-f", "-qq", "-o", "/dev/null", *(["-P", str(path)] if path else []), "-e", f"trace={calls}",
-            "-e", f"inject={calls}:error=EIO:signal=KILL:when={rename_number}"]
-
-
 def poll_until(condition, timeout_seconds):
     """Returns the first true value of `condition`, or its last value after the timeout."""
     deadline = time.monotonic() + timeout_seconds
