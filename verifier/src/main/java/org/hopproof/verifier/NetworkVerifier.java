@@ -129,8 +129,12 @@ public final class NetworkVerifier implements Verifier, WatchedTable {
     public CompletableFuture<Preview> previewPolicy(Policy proposed, int maxChangeCount) {
         PreviewFindings findings = new PreviewFindings(maxChangeCount);
         return visitTables((table, watcher) -> new PolicyPreview(table, watcher, proposed, findings).start())
-                .thenApply(routeCounts -> findings.createPreview(
-                        routeCounts.stream().mapToLong(Long::longValue).sum()));
+                .thenApply(routeCounts -> new Preview(
+                        routeCounts.stream().mapToLong(Long::longValue).sum(),
+                        findings.getChangeCount(),
+                        findings.listChanges(),
+                        findings.copyRejectedNeighbors(),
+                        findings.copyUndecidedNeighbors()));
     }
 
     @Override

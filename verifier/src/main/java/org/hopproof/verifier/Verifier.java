@@ -4,15 +4,11 @@ import io.netty.channel.EventLoop;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import org.hopproof.core.path.Update;
 import org.hopproof.core.policy.Policy;
-import org.hopproof.core.verdict.Verdict;
+import org.hopproof.verifier.watch.RouteChange;
 
 /** One network's verifier. It has a partition on each event loop with a session, and they share its answers. Thread-safe. */
 public interface Verifier {
-    /** A watched route whose verdict or rejection a proposed policy would change. Routers reject a proven or held leak. */
-    record RouteChange(Update route, Verdict before, Verdict after, boolean isLeakBefore, boolean isLeakAfter) {}
-
     /**
      * The outcome of a dry run. Both sets cover all accepted routes without a role whose neighbor would newly select the
      * upstream procedure, which is the only way for a policy to reject more.

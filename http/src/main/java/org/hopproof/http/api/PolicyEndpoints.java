@@ -35,6 +35,7 @@ import org.hopproof.prover.state.proto.NetworkState;
 import org.hopproof.prover.store.Access;
 import org.hopproof.router.session.RouterStatus;
 import org.hopproof.verifier.Verifier;
+import org.hopproof.verifier.watch.RouteChange;
 import org.jspecify.annotations.Nullable;
 
 /** Reads and changes a network's policy. */
@@ -294,7 +295,7 @@ record PolicyEndpoints(NodeServices services) {
         ArrayNode routes = report.put("watched_route_count", preview.watchedRouteCount())
                 .put("changed_route_count", preview.changedRouteCount())
                 .putArray("changed_routes");
-        for (Verifier.RouteChange route : preview.changes()) {
+        for (RouteChange route : preview.changes()) {
             routes.add(JsonValues.buildObject(generator -> {
                 UpdateJson.writeRouteFields(generator, route.route());
                 generator.writeStringField("before", Labels.format(route.before()));

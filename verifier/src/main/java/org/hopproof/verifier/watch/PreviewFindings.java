@@ -6,8 +6,6 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
-import org.hopproof.verifier.Verifier.Preview;
-import org.hopproof.verifier.Verifier.RouteChange;
 
 /** Collects what the {@link PolicyPreview} of each table finds. Only the sample of routes is bounded. Thread-safe. */
 public final class PreviewFindings {
@@ -43,14 +41,22 @@ public final class PreviewFindings {
         }
     }
 
-    public synchronized Preview createPreview(long watchedRouteCount) {
-        return new Preview(
-                watchedRouteCount,
-                changeCount,
-                Stream.concat(rejections.stream(), otherChanges.stream())
-                        .limit(maxChangeCount)
-                        .toList(),
-                Set.copyOf(rejectedNeighbors),
-                Set.copyOf(undecidedNeighbors));
+    public synchronized long getChangeCount() {
+        return changeCount;
+    }
+
+    /** Returns the sample, the rejections first. */
+    public synchronized List<RouteChange> listChanges() {
+        return Stream.concat(rejections.stream(), otherChanges.stream())
+                .limit(maxChangeCount)
+                .toList();
+    }
+
+    public synchronized Set<Integer> copyRejectedNeighbors() {
+        return Set.copyOf(rejectedNeighbors);
+    }
+
+    public synchronized Set<Integer> copyUndecidedNeighbors() {
+        return Set.copyOf(undecidedNeighbors);
     }
 }
