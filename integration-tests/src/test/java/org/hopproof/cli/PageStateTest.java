@@ -256,6 +256,109 @@ class PageStateTest extends PageTestBase {
     }
 
     @Test
+    void aChangeThatTimedOutMayStillTakeEffect() throws Exception {
+        signIn(lab.getProfile(STUBS[0]));
+        browser.driver.executeScript("""
+                const send = fetch;
+                window.fetch = (path, options) => {
+                  if (options.method !== 'POST') return send(path, options);
+                  window.sendDelayedRequest = () => void send(path, {...options, signal: null});
+                  return Promise.reject(new DOMException('', 'TimeoutError'));
+                };""");
+        submitExemption("192.0.2.0/24", "delayed", "");
+        assertThat(browser.awaitText("#enforcement-pending", "has not taken effect"))
+                .contains("may still take effect");
+
+        browser.driver.executeScript("sendDelayedRequest()");
+
+        browser.awaitText("#enforcement-notice", "Saved the exemption");
+    }
+
+    @Test
+    void aNoticeIsRemovedWhenItsChangeIsUndoneElsewhere() throws Exception {
+        int asn = STUBS[0];
+        runOperatorCommand(asn, "budget", "block", 64506);
+        signIn(lab.getProfile(asn));
+        browser.clickElement("#switch-mode");
+        browser.driver.switchTo().alert().accept();
+        browser.awaitText("#enforcement-notice", "Switched to report only");
+        browser.awaitCount("#queriers button", 1);
+        browser.clickElement("#queriers button");
+        browser.awaitText("#budget-notice", "Unblocked AS64506");
+
+        runOperatorCommand(asn, "enforcement", "mode", "enforce");
+        runOperatorCommand(asn, "budget", "block", 64506);
+        try {
+            browser.awaitText("#enforcement-mode", "enforce");
+            browser.awaitText("#queriers", "AS64506 (blocked)");
+            assertThat(browser.readTexts("#enforcement-notice, #budget-notice")).isEmpty();
+        } finally {
+            runOperatorCommand(asn, "budget", "unblock", 64506);
+        }
+    }
+
+    @Test
+    void countsTheUndecidedRoutes() throws Exception {
+        int asn = STUBS[7];
+        try (StreamRouter router = new StreamRouter(lab.getRouterProfile(asn))) {
+            router.announceRoutes(0, 2, Role.PROVIDER, 64503);
+            router.announceRoutes(2, 3, Role.CUSTOMER, NON_MEMBERS[0], NON_MEMBERS[1], NON_MEMBERS[2]);
+            waitUntil(
+                    () -> readReport(asn, "undecided"),
+                    report -> report.path("watched_route_count").asInt() == 3
+                            && report.path("undecided_route_count").asInt() == 1);
+            signIn(lab.getProfile(asn));
+            browser.awaitText("#undecided-status", "1 of 3");
+        }
+    }
+
+    @Test
+    void aRouteNamesThePolicyThatMayOmitAProvider() throws Exception {
+        signIn(lab.getProfile(STUBS[6]));
+        try (StreamRouter router = new StreamRouter(lab.getRouterProfile(STUBS[6]))) {
+            router.announceRoutes(30, 31, Role.PROVIDER, 64503, 64506, 64500);
+            assertThat(browser.awaitText(ROUTE_ROWS, "10.0.30.0/24")).contains("AS64506, or AS64500 omits a provider");
+            assertThat(browser.readTexts(ROUTE_ROWS + " .invalid")).isEmpty();
+        }
+    }
+
+    @Test
+    void anEmptyFormIsNotReportedAsSaved() throws Exception {
+        signIn(lab.getProfile(64501));
+        submitExemption("192.0.2.0/24", "first", "");
+        browser.awaitText("#enforcement-notice", "Saved the exemption");
+        browser.clickElement("#add-exemption");
+        assertThat(browser.readTexts("#enforcement-error"))
+                .containsExactly("The form is empty, so nothing further was saved.");
+    }
+
+    @Test
+    void aNonAsciiCredentialIsNotReportedAsMissing() throws Exception {
+        browser.driver.get(getUrl(VERIFIER));
+        submitSignIn("64510", "\u043a\u043b\u044e\u0447");
+        assertThat(browser.awaitText("#sign-in-error", "credential")).contains("ASCII letters");
+    }
+
+    @Test
+    void aFilterWithoutAMatchDoesNotDenyAllIncidents() throws Exception {
+        signIn(lab.getProfile(STUBS[7]));
+        browser.driver.get(getUrl(STUBS[7]) + "#as=" + STUBS[7] + "&leaker=64999");
+        browser.awaitText("#no-incidents", "No incident matches the filter");
+        browser.awaitText("#no-routes", "No route matches the filter");
+    }
+
+    @Test
+    void aLongValueDoesNotWrapItsName() throws Exception {
+        signIn(lab.getProfile(VERIFIER));
+        assertThat(browser.driver.executeScript("""
+                        const row = document.querySelector('#log-status div');
+                        row.querySelector('dd').textContent = 'a long error '.repeat(30);
+                        const range = document.createRange();
+                        range.selectNodeContents(row.querySelector('dt'));
+                        return range.getClientRects().length;""")).isEqualTo(1L);
+    }
+
+    @Test
     void largeTextDoesNotWidenThePage() throws Exception {
         browser.setViewport(320, 700);
         signIn(lab.getProfile(VERIFIER));
@@ -399,6 +502,18 @@ class PageStateTest extends PageTestBase {
             browser.awaitText("#incidents .state", "held without a proof");
             browser.awaitText(ROUTE_ROWS + " .action", "held");
             browser.awaitCount("#release-holds", 1);
+            browser.awaitText("#network-status .invalid", "not ready");
+            assertThat(browser.awaitText("#alerts", "leak_held"))
+                    .contains("1 leaks are held")
+                    .doesNotContain("stay rejected", "routers reject");
+            int otherAsn = IntStream.of(lab.getHost(VERIFIER).asns())
+                    .filter(asn -> asn != VERIFIER)
+                    .findFirst()
+                    .orElseThrow();
+            assertThat(runCommand("status", "--lab", lab.getDirectory(), "--as", otherAsn)
+                            .out())
+                    .contains("not ready")
+                    .doesNotContain("leak_held");
             browser.clickElement("#release-holds");
             browser.driver.switchTo().alert().accept();
             browser.awaitText("#release-status", "Released 1 held route");

@@ -81,7 +81,7 @@ class PageTest extends PageTestBase {
             browser.clickElement("#incidents li:last-child summary");
             browser.awaitText(".evidence p", "AS64502, epoch 1: AS64505 is not my provider");
         }
-        browser.awaitText("#no-routes", "Unknown: without a session, 127.0.0.1 may use leaks");
+        browser.awaitText("#no-routes", "Unknown: without a BMP session, 127.0.0.1 may use leaks");
         waitUntil(
                 () -> browser.readTexts("#incidents .state"),
                 Collections.nCopies(2, "unproven now, may still leak")::equals);
@@ -455,11 +455,45 @@ class PageTest extends PageTestBase {
             browser.driver.get("http://" + replicated.getProfile(1).httpAddress());
             submitSignIn("1", replicated.getProfile(1).credential());
             browser.awaitText("#network-status", "This hostjoined");
-            assertThat(browser.readTexts("#network-status .valid")).containsExactly("ready", "joined", "joined");
+            browser.awaitText("#network-status", "joined; its state is on its own page");
+            waitUntil(() -> browser.readTexts("#network-status .valid"), List.of("ready", "joined")::equals);
             replicated.kill("relay-0");
 
             browser.awaitText("#relay-status .invalid", "down");
             browser.awaitText("#alerts", "The relay at");
+        }
+    }
+
+    @Test
+    void aReleaseAtOneHostDoesNotClaimTheStateOfTheOtherOrOfTheRoutes() throws Exception {
+        LabOptions options = LabOptions.createLightweight();
+        options.replicaCount = 1;
+        options.standbyCount = 1;
+        Topology topology = new Topology(List.of(
+                new Policy(64501, NONE, NONE, new int[] {64505}),
+                new Policy(64502, NONE, NONE, new int[] {64505, VERIFIER}),
+                new Policy(64505, new int[] {64501, 64502}, NONE, NONE),
+                new Policy(VERIFIER, new int[] {64502}, NONE, NONE)));
+        try (Lab replicated = Lab.createTemporary(topology, options);
+                StreamRouter router = new StreamRouter(replicated.getRouterProfile(VERIFIER))) {
+            browser.driver.get("http://" + replicated.getProfile(VERIFIER).httpAddress());
+            submitSignIn("64510", replicated.getProfile(VERIFIER).credential());
+            router.announceRoutes(0, 1, Role.PROVIDER, 64502, 64505, 64501);
+            browser.awaitText(ROUTE_ROWS, "10.0.0.0/24");
+            replicated.kill("log-0");
+            browser.awaitText("#alerts", "The log does not respond");
+            browser.awaitCount("#release-holds", 1);
+            browser.awaitText(ROUTE_ROWS + " .action", "not known now");
+            browser.awaitText("#incidents .state", "not known now");
+
+            browser.clickElement("#release-holds");
+            browser.driver.switchTo().alert().accept();
+
+            browser.awaitText("#release-status", "once the network's other hosts have released them too");
+            browser.awaitCount("#release-holds", 0);
+            browser.awaitText("#alerts", "Another host of this network may hold leaks");
+            browser.driver.navigate().refresh();
+            browser.awaitText("#no-routes", "Not available without the log");
         }
     }
 

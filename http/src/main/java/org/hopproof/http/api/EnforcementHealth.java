@@ -60,6 +60,19 @@ record EnforcementHealth(List<RouterEnforcement> routers) {
         return warnings;
     }
 
+    /** Returns the warning about a network's {@code heldCount} routes. The routers must be those of that network. */
+    String describeHolds(long heldCount) {
+        long rejectedCount =
+                sumCounts(router -> router.mode() == Mode.ENFORCE ? router.leakCount() - router.unfilteredCount() : 0);
+        boolean keepsSomeLeaks = routers.stream()
+                .anyMatch(router ->
+                        router.isOverLimit() || router.inheritingAggregate() != null || router.suppressesFibPending());
+        String rejections = ", and this host has its routers reject "
+                + (keepsSomeLeaks && rejectedCount > 0 ? "at most " : "") + rejectedCount + " routes";
+        return heldCount + " leaks are held without a proof while the log is stale (leak_held)"
+                + (routers.isEmpty() ? "" : rejections) + "; 'hopproof enforcement release' ends the holds";
+    }
+
     void addMetrics(MetricSet series) {
         series.addGauge(
                 "report_only_routers",

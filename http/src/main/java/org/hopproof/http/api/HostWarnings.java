@@ -60,10 +60,6 @@ final class HostWarnings {
             warnings.add(leaks.current().unindexedRouteCount()
                     + " leaking routes are not listed, because the index reached its memory limit; enlarge the heap");
         }
-        if (leaks.current().heldRouteCount() > 0) {
-            warnings.add(leaks.current().heldRouteCount() + " leaks stay rejected without a proof while the log is"
-                    + " stale (leak_held); 'hopproof enforcement release' ends that");
-        }
         if (leaks.webhookError() != null) {
             warnings.add("the last call of the webhook failed: " + leaks.webhookError());
         }

@@ -19,6 +19,7 @@ import org.hopproof.prover.CommittedPolicy;
 import org.hopproof.prover.Prover;
 import org.hopproof.prover.ProverStatus;
 import org.hopproof.prover.state.StateView;
+import org.hopproof.prover.state.States;
 import org.hopproof.prover.state.proto.NetworkState;
 import org.hopproof.prover.store.Access;
 import org.hopproof.router.enforcement.Enforcement;
@@ -122,6 +123,26 @@ record StatusEndpoints(
         return warnings;
     }
 
+    /** Each host of a network holds leaks on its own, and without the log it cannot learn what the others hold. */
+    private List<String> findHoldWarnings(Node node, LeakCounts leaks) {
+        List<String> warnings = new ArrayList<>();
+        if (leaks.heldRouteCount() > 0) {
+            EnforcementEndpoints enforcement = new EnforcementEndpoints(host, services.enforcement(), services.leaks());
+            warnings.add(new EnforcementHealth(enforcement.getRouterStatuses(node.getAsn()))
+                    .describeHolds(leaks.heldRouteCount()));
+        }
+        StateView view = node.getProver().getView();
+        NetworkState state = view.cached();
+        if (leaks.openIncidentCount() > 0
+                && state != null
+                && States.listHosts(state).size() > 1
+                && !view.logView().isUsable(host.getClock())) {
+            warnings.add("another host of this network may hold leaks, and a router rejects them until each host has"
+                    + " released them; 'hopproof enforcement release' does that at each host that has a --profile");
+        }
+        return warnings;
+    }
+
     /** Only the operator learns what contradicts the policy. */
     private CompletableFuture<NetworkStatus> checkNetwork(ApiRequest request) {
         request.getQuery().checkNames();
@@ -148,6 +169,7 @@ record StatusEndpoints(
                 .map(hop -> new NetworkStatus.BlockedHop(Asn.toLong(hop.prover()), Asn.toLong(hop.subject())))
                 .toList();
         List<String> warnings = findRouterWarnings(request, routers);
+        warnings.addAll(findHoldWarnings(node, leaks));
         warnings.addAll(policyWarnings);
         if (isConfirmedOperator(request)) {
             warnings.addAll(services.leaks().getReports().describeReports(node.getAsn()));

@@ -29,6 +29,9 @@ export class ChangeTracker {
   /** Incremented when a poll in progress becomes obsolete. */
   revision = 0;
 
+  /** Returns whether a report still agrees with the notice. @type {(report: Report) => boolean} */
+  isNoticeCurrent = () => true;
+
   /** @param {string} name the report's path, and the prefix of the ids of its three status lines */
   constructor(name) {
     this.name = name;
@@ -39,9 +42,21 @@ export class ChangeTracker {
     setText(getElement(`${this.name}-${line}`), text);
   }
 
+  /** Shows `text` until a poll returns a report that fails `isCurrent`. @param {string} text @param {(report: Report) => boolean} isCurrent */
+  showNotice(text, isCurrent) {
+    this.isNoticeCurrent = isCurrent;
+    this.setLine("notice", text);
+  }
+
+  /** @param {Change<Report>[]} changes @param {Report} report */
+  showEffects(changes, report) {
+    const text = changes.map((change) => change.describeEffect(report) ?? "").join(" ");
+    this.showNotice(text, (later) => changes.every((change) => change.describeEffect(later) !== null));
+  }
+
   renderPendingChanges() {
     const lines = [...this.pendingChanges.values()].map(({ action, failure, isMissing }) =>
-      isMissing ? `${action} has not taken effect; repeat it.` : failure ? `${action} is not acknowledged, and may still take effect. ${failure}` : `${action} is pending…`,
+      isMissing ? `${action} has not taken effect yet, and may still take effect. Repeating it is safe.` : failure ? `${action} is not acknowledged, and may still take effect. ${failure}` : `${action} is pending…`,
     );
     this.setLine("pending", lines.join("\n"));
   }
@@ -66,16 +81,12 @@ export class ChangeTracker {
     }
     this.report = report;
     unansweredChanges.forEach((change) => (change.isMissing = true));
-    const effects = [];
-    for (const change of this.pendingChanges.values()) {
-      const effect = change.failure && change.describeEffect(report);
-      if (effect) {
-        effects.push(effect);
-        this.pendingChanges.delete(change.key);
-      }
-    }
-    if (effects.length > 0) {
-      this.setLine("notice", effects.join(" "));
+    const appliedChanges = [...this.pendingChanges.values()].filter((change) => change.failure && change.describeEffect(report));
+    appliedChanges.forEach(({ key }) => this.pendingChanges.delete(key));
+    if (appliedChanges.length > 0) {
+      this.showEffects(appliedChanges, report);
+    } else if (!this.isNoticeCurrent(report)) {
+      this.setLine("notice", "");
     }
     this.renderPendingChanges();
   }
@@ -101,7 +112,7 @@ export class ChangeTracker {
       [change, ...failedChanges.filter((failed) => this.pendingChanges.get(failed.key) === failed)].forEach(({ key }) => this.pendingChanges.delete(key));
       this.report = result.value;
       this.revision++;
-      this.setLine("notice", change.describeEffect(result.value) ?? "");
+      this.showEffects([change], result.value);
     } else if (result.reason instanceof RequestError && result.reason.status >= 400 && result.reason.status < 500) {
       this.pendingChanges.delete(change.key);
       this.setLine("error", formatSentence(getMessage(result.reason)));

@@ -93,7 +93,11 @@ async function addExemption() {
   const body = readForm();
   const key = JSON.stringify(body);
   // A second Enter finds the request in progress, or the form emptied by its confirmation.
-  if (tracker.isInProgress(key) || (Object.keys(body).length === 0 && getElement("enforcement-notice").textContent)) {
+  if (tracker.isInProgress(key)) {
+    return;
+  }
+  if (Object.keys(body).length === 0 && getElement("enforcement-notice").textContent) {
+    tracker.setLine("error", "The form is empty, so nothing further was saved.");
     return;
   }
   body.expires &&= convertExpiry(body.expires);
@@ -112,7 +116,7 @@ async function addExemption() {
     }
     const added = findAdded(tracker.report);
     if (added === undefined) {
-      tracker.setLine("notice", "This exemption already exists.");
+      tracker.showNotice("This exemption already exists.", (report) => report.exemptions.some(({ comment }) => comment === body.comment));
     }
     if (tracker.report?.exemption_matches === false && session !== null) {
       await warnOfUnmatchedExemption(session, added ?? body);

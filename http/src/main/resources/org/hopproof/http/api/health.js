@@ -1,9 +1,16 @@
 // @ts-check
 
-import { appendElement, formatAmount, formatCount, formatLabel, formatSentence, getElement, renderList, renderRows } from "./dom.js";
+import { getMessage, requestNetwork } from "./api.js";
+import { appendElement, formatAmount, formatCount, formatLabel, formatSentence, formatTime, getElement, renderList, renderRows } from "./dom.js";
 
 /** A host syncs with the log at least every 5 s. */
 const LATE_SYNC_MILLIS = 7000;
+
+/** The node scans its routes to count the undecided ones. The page then waits for this multiple of the scan's duration. */
+const SCAN_DELAY_FACTOR = 30;
+
+/** The schedule of the session's scans, in the time of `performance.now`. */
+let scanSchedule = { nextMillis: 0 };
 
 /** @type {{health: Alert[], budget: Alert[]}} */
 const alertsBySource = { health: [], budget: [] };
@@ -20,14 +27,17 @@ export function renderAlerts(source, sourceAlerts) {
 const isSyncLate = (log) => log.usable && (log.sync_age_ms ?? 0) > LATE_SYNC_MILLIS;
 
 /** @param {HostStatus} host @param {NetworkStatus} network @returns {RouteVisibility} */
-export function findRouteVisibility({ log, transport }, { routers, unknown_incident_count }) {
+export function findRouteVisibility({ log, transport }, { routers, hosts, unknown_incident_count }) {
   const cause = !log.usable ? "the log" : transport.relays.some((relay) => relay.is_connected) ? "" : "a relay";
-  const downAddresses = [...new Set(routers.filter((router) => !router.is_established).map((router) => router.address))];
+  const downRouters = routers.filter((router) => !router.is_established);
+  const downAddresses = [...new Set(downRouters.map((router) => router.address))];
+  const downProtocols = [...new Set(downRouters.map((router) => router.protocol.toUpperCase()))];
   const lostLeaks = unknown_incident_count > 0 ? "routers may still use the routes of the unknown incidents" : "";
   return {
     limitation: cause && `without ${cause}, routers may use leaks that the node cannot prove`,
-    sessionLimitation: downAddresses.length > 0 ? `without a session, ${downAddresses.join(" and ")} may use leaks that the node cannot see` : lostLeaks,
-    downBgpAddresses: routers.filter((router) => router.protocol === "bgp" && !router.is_established).map((router) => router.address),
+    sessionLimitation: downAddresses.length > 0 ? `without a ${downProtocols.join(" or ")} session, ${downAddresses.join(" and ")} may use leaks that the node cannot see` : lostLeaks,
+    downBgpAddresses: downRouters.filter((router) => router.protocol === "bgp").map((router) => router.address),
+    isCredentialUnconfirmed: !log.usable && hosts.length > 1,
   };
 }
 
@@ -48,15 +58,19 @@ function formatAge(seconds) {
   return seconds < 120 ? `${seconds} s` : seconds < 7200 ? `${Math.floor(seconds / 60)} min` : `${Math.floor(seconds / 3600)} h`;
 }
 
-/** @param {NetworkStatus} network @returns {Row[]} */
-function createNetworkRows({ state, epoch, received_questions, hosts }) {
+/** @param {HostStatus} host @param {NetworkStatus} network @returns {Row[]} */
+function createNetworkRows({ ready }, { state, epoch, received_questions, hosts }) {
   /** @type {Row[]} */
   const hostRows = hosts.map((host) => {
     const name = host.is_local ? "This host" : (host.address ?? host.fingerprint.slice(0, 16));
-    return host.is_bound ? [name, "joined", "valid"] : [name, "not started yet", "invalid"];
+    if (!host.is_bound) {
+      return [name, "not started yet", "invalid"];
+    }
+    // The directory lists a host whether or not it runs.
+    return host.is_local ? [name, "joined", "valid"] : [name, "joined; its state is on its own page"];
   });
   return [
-    ["State", formatLabel(state), state === "ready" ? "valid" : "invalid"],
+    state === "ready" && ready ? ["State", "ready", "valid"] : ["State", state === "ready" ? "not ready" : formatLabel(state), "invalid"],
     ["Epoch", formatCount(epoch)],
     ["Questions received", formatCount(received_questions)],
     ...(hostRows.length > 0 ? hostRows : [/** @type {Row} */ (["Standbys", "none"])]),
@@ -110,14 +124,36 @@ function createAspaRows({ aspa }) {
   ];
 }
 
+/** @param {Session} session */
+export async function refreshUndecidedCount(session) {
+  const schedule = scanSchedule;
+  const startMillis = performance.now();
+  if (startMillis < schedule.nextMillis) {
+    return;
+  }
+  schedule.nextMillis = Infinity;
+  const [text, className] = await requestNetwork(session, "undecided?limit=0").then(
+    ({ undecided_route_count, watched_route_count }) => [
+      `${formatCount(undecided_route_count)} of ${formatCount(watched_route_count)} at ${formatTime(new Date().toISOString()).slice(11)} UTC`,
+      undecided_route_count > 0 ? "unknown" : "",
+    ],
+    (error) => [`not counted: ${getMessage(error)}`, "unknown"],
+  );
+  schedule.nextMillis = performance.now() + SCAN_DELAY_FACTOR * (performance.now() - startMillis);
+  if (schedule === scanSchedule) {
+    renderRows("undecided-status", [["Undecided routes", text, className]]);
+  }
+}
+
 export function resetHealth() {
-  ["network", "log", "relay", "router", "aspa"].forEach((name) => renderRows(`${name}-status`, []));
+  scanSchedule = { nextMillis: 0 };
+  ["network", "log", "relay", "router", "undecided", "aspa"].forEach((name) => renderRows(`${name}-status`, []));
   renderAlerts("health", []);
 }
 
 /** @param {HostStatus} host @param {NetworkStatus} network */
 export function renderHealth(host, network) {
-  renderRows("network-status", createNetworkRows(network));
+  renderRows("network-status", createNetworkRows(host, network));
   renderRows("log-status", createLogRows(host));
   renderRows("relay-status", createRelayRows(host));
   renderRows("router-status", createRouterRows(network));

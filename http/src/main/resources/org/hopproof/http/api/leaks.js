@@ -84,6 +84,12 @@ let limitation = null;
 /** Why the node may miss the leaks of some routers, or "". */
 let sessionLimitation = "";
 
+/** Whether the network has a standby and the log is stale. The node then refuses both lists. */
+let isCredentialUnconfirmed = false;
+
+/** Returns the text and the class of a state from the lists, which is only a past one if they are outdated. @param {string[]} state */
+const qualifyState = ([label, className]) => (lists?.isCurrent ? [label, className] : [`not known now (was ${label})`, "unknown"]);
+
 /** @param {Element} parent @param {Route} route */
 function appendPathLink(parent, route) {
   const fields = createRouteFields(route);
@@ -131,7 +137,7 @@ async function downloadIncident(incident, status) {
 function updateIncident(item, incident) {
   const { start, end, prefix_count, peak_prefix_count, neighbors, example } = incident;
   const state = getChild(item, ".state");
-  const [label, className] = INCIDENT_STATES[incident.state];
+  const [label, className] = incident.state === "ended" ? INCIDENT_STATES.ended : qualifyState(INCIDENT_STATES[incident.state]);
   setText(state, label);
   state.className = `state ${className}`;
   const peak = prefix_count < peak_prefix_count ? `, at most ${formatCount(peak_prefix_count)}` : "";
@@ -158,7 +164,7 @@ function createRouteRow(route) {
   const row = appendElement(getChild(getElement("routes"), "tbody"), "tr");
   appendElement(row, "td", route.prefix ?? "-");
   appendPathLink(appendElement(row, "td"), route);
-  appendElement(row, "td", route.leaker ? `AS${route.leaker}` : "-", "invalid");
+  appendElement(row, "td", "", "attribution");
   appendElement(row, "td", "", "action");
   appendElement(row, "td", route.session, "muted");
   appendElement(row, "td", formatTime(route.since), "muted");
@@ -166,23 +172,33 @@ function createRouteRow(route) {
 }
 
 /** Only a BGP session has an action. @param {HTMLElement} row @param {LeakedRoute} route */
-function updateRouteRow(row, { action, leak_held }) {
+function updateRouteRow(row, { action, leak_held, leaker, possibly_incomplete_policies = [] }) {
+  const attribution = getChild(row, ".attribution");
+  const alternatives = possibly_incomplete_policies.map((asn) => `, or AS${asn} omits a provider`).join("");
+  setText(attribution, leaker ? `AS${leaker}${alternatives}` : "-");
+  attribution.className = `attribution ${alternatives ? "unknown" : "invalid"}`;
   const cell = getChild(row, ".action");
-  setText(cell, (action ? ACTION_LABELS[action] : "reported") + (leak_held ? ", held" : ""));
-  cell.className = `action ${action === "rejected" ? "valid" : "unknown"}`;
+  const [label, className] = qualifyState([(action ? ACTION_LABELS[action] : "reported") + (leak_held ? ", held" : ""), action === "rejected" ? "valid" : "unknown"]);
+  setText(cell, label);
+  cell.className = `action ${className}`;
 }
 
 /** @param {string} id @param {number} itemCount @param {string} emptyText */
 function renderPlaceholder(id, itemCount, emptyText) {
   getElement(id).hidden = itemCount > 0;
-  setText(getElement(id), !lists?.isCurrent || limitation === null ? "Not loaded." : limitation ? `Unknown: ${limitation}.` : emptyText);
+  const missingText = isCredentialUnconfirmed ? "Not available without the log, since another host may have replaced the credential." : "Not loaded.";
+  setText(getElement(id), !lists?.isCurrent || limitation === null ? missingText : limitation ? `Unknown: ${limitation}.` : emptyText);
 }
 
 function renderLeaks() {
   const { incidents = [], routes = [] } = (limitation !== null && lists) || {};
-  renderPlaceholder("no-incidents", incidents.length, sessionLimitation ? `No incident, but ${sessionLimitation}.` : "No incident.");
+  const view = readView();
+  const filterNames = FILTER_NAMES.filter((name) => view[name]);
+  const noIncidentText = filterNames.length > 0 ? "No incident matches the filter" : "No incident";
+  const noRouteText = filterNames.some((name) => name !== "state") ? "No route matches the filter." : "None.";
+  renderPlaceholder("no-incidents", incidents.length, sessionLimitation ? `${noIncidentText}, but ${sessionLimitation}.` : `${noIncidentText}.`);
   renderList(getElement("incidents"), incidents, (incident) => `${incident.id} ${incident.start}`, createIncident, updateIncident);
-  renderPlaceholder("no-routes", routes.length, sessionLimitation ? `Unknown: ${sessionLimitation}.` : "None.");
+  renderPlaceholder("no-routes", routes.length, sessionLimitation ? `Unknown: ${sessionLimitation}.` : noRouteText);
   getElement("routes").hidden = routes.length === 0;
   /** @param {LeakedRoute} route */
   const getKey = (route) => [route.incident, route.prefix, route.session, route.as_path, route.since].join(" ");
@@ -234,6 +250,7 @@ export async function refreshLeaks() {
 export function renderLeakStatus(network, visibility) {
   limitation = visibility.limitation;
   sessionLimitation = visibility.sessionLimitation;
+  isCredentialUnconfirmed = visibility.isCredentialUnconfirmed;
   const { open_incident_count, unknown_incident_count, leak_count, held_leak_count } = network;
   const clauses = [
     `${formatCount(open_incident_count - unknown_incident_count)} active, ${formatAmount(leak_count, "route")}`,
@@ -251,6 +268,7 @@ export function resetLeaks(newSession) {
   session = newSession;
   filterKey = null;
   limitation = null;
+  isCredentialUnconfirmed = false;
   ["leak-counts", "release-status"].forEach((id) => setText(getElement(id), ""));
   getElement("release-holds").hidden = true;
 }
@@ -281,9 +299,10 @@ function applyFilter(event, getValue) {
 
 async function releaseHolds() {
   const current = session;
-  if (current !== null && confirm("Let the routers of this host use the held leaks again?")) {
+  const condition = isCredentialUnconfirmed ? " once the network's other hosts have released them too" : "";
+  if (current !== null && confirm(`Release the leaks that this host holds? Routers may then use them${condition}.`)) {
     const outcome = await requestNetwork(current, "enforcement/release", "").then(
-      ({ released_count }) => `released ${formatAmount(released_count, "held route")} at this host`,
+      ({ released_count }) => `released ${formatAmount(released_count, "held route")} at this host; routers may use the leaks${condition}`,
       (error) => `the release is not acknowledged: ${getMessage(error)}`,
     );
     if (current === session) {

@@ -4,7 +4,7 @@ import { RequestError, getMessage, requestHost, requestNetwork } from "./api.js"
 import { refreshBudget, resetBudget } from "./budget.js";
 import { formatSentence, getElement, getInput, setText } from "./dom.js";
 import { refreshEnforcement, resetEnforcement, setEnforcementVisibility } from "./enforcement.js";
-import { findHealthAlerts, findRouteVisibility, renderAlerts, renderHealth, resetHealth } from "./health.js";
+import { findHealthAlerts, findRouteVisibility, refreshUndecidedCount, renderAlerts, renderHealth, resetHealth } from "./health.js";
 import { refreshLeaks, renderLeakStatus, resetLeaks, showLeaks } from "./leaks.js";
 import { clearSession, createSession, loadSession, parseAsn } from "./session.js";
 import { refreshLookup, resetLookup, showLookup } from "./verify.js";
@@ -52,7 +52,7 @@ function switchSession(selected) {
   session = selected;
   [resetHealth, resetLookup, resetLeaks, resetEnforcement, resetBudget].forEach((reset) => reset(selected));
   if (selected !== null) {
-    [refreshHealth, refreshEnforcement, refreshBudget].forEach((refresh) => refresh(selected));
+    [refreshHealth, refreshEnforcement, refreshBudget, refreshUndecidedCount].forEach((refresh) => refresh(selected));
   }
 }
 
@@ -112,4 +112,4 @@ addEventListener(
 
 addEventListener("popstate", showFragment);
 showFragment();
-[refreshHealth, refreshEnforcement, refreshBudget, refreshLeaks, refreshLookup].forEach((refresh) => setTimeout(pollNode, REFRESH_MILLIS, refresh));
+[refreshHealth, refreshEnforcement, refreshBudget, refreshLeaks, refreshLookup, refreshUndecidedCount].forEach((refresh) => setTimeout(pollNode, REFRESH_MILLIS, refresh));

@@ -21,11 +21,11 @@ export function parseAsn(text) {
 /** Removes the label and the quotes with which a credential is printed or pasted. @param {string} text */
 function parseCredential(text) {
   const credential = text.replace(/^\W*(?:credential\W*[:=]|(?:authorization:)?\s*bearer\s)/i, "").replace(/^\W+|\W+$/g, "");
-  if (credential === "") {
+  if (credential === "" && !/\p{L}/u.test(text.replace(/\w/g, ""))) {
     throw new Error("enter the credential");
   }
   if (!/^[!-~]{1,200}$/.test(credential)) {
-    throw new Error("a credential is one word of letters, digits and underscores; paste only that word");
+    throw new Error("a credential is one word of ASCII letters, digits and underscores; paste only that word");
   }
   return credential;
 }

@@ -6,7 +6,7 @@ interface Session { asn: number; access?: string; credential: string }
 interface Submission { id: string; text: string; role: string }
 
 /** What keeps the node from seeing leaks. `limitation` is about the node and `sessionLimitation` about its routers: a clause, or "". */
-interface RouteVisibility { limitation: string; sessionLimitation: string; downBgpAddresses: string[] }
+interface RouteVisibility { limitation: string; sessionLimitation: string; downBgpAddresses: string[]; isCredentialUnconfirmed: boolean }
 
 /** A line of a card: its name, its value, and the class that colors the value. */
 type Row = [string, string, string?];
@@ -32,7 +32,7 @@ interface Result extends Route {
 
 interface Route { prefix?: string; as_path: number[]; neighbor_role?: string; neighbor_asn?: number }
 
-interface LeakedRoute extends Route { incident: number; session: string; since: string; leaker?: number; leak_held: boolean; action?: string }
+interface LeakedRoute extends Route { incident: number; session: string; since: string; leaker?: number; possibly_incomplete_policies?: number[]; leak_held: boolean; action?: string }
 
 interface Incident {
   id: number;
@@ -48,6 +48,7 @@ interface Incident {
 }
 
 interface HostStatus {
+  ready: boolean;
   problems: string[];
   warnings: string[];
   log: { usable: boolean; sync_age_ms: number | null; height: number; member_count: number };

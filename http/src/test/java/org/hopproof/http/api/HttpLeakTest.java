@@ -129,7 +129,9 @@ class HttpLeakTest extends HttpTestBase {
                 .contains(
                         "\"verdict\":\"unknown\",\"reason\":\"stale_log\"", "\"leak_proven\":false,\"leak_held\":true");
         assertThat(fixture.getText("/metrics")).contains("hopproof_leak_held_routes 2.0");
-        assertThat(fixture.getText("/status")).contains("hopproof enforcement release");
+        assertThat(fixture.sendAsOperator("GET", "status", "").body())
+                .contains("2 leaks are held", "hopproof enforcement release");
+        assertThat(fixture.getText("/status")).doesNotContain("hopproof enforcement release");
         assertThat(fixture.sendAsOperator("GET", "events?recent=1&follow=false", "")
                         .body())
                 .contains("\"type\":\"leak_held\"");
