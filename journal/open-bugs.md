@@ -27,6 +27,15 @@ After a fix, delete the bug's script, its lines in `cases.txt`, its row in the R
 - **Repeated:** 2 of 2. **Control** (no step): refused.
 - **Cause:** no write removes `previous_token_key` after its overlap, and `Budget.isInOverlap` reads only the wall clock. A machine that boots with an early date should therefore revive it at any later time.
 
+### Changes of large records exhaust the replicas' heap
+
+- **Script:** `history/large_records_exhaust_replica_heap.py [--control]`, 80 to 220 s. A model found it while testing 822e6b3a.
+- **Kind:** crash, without a fault. **Promise:** the log stays available under writes within its limits. log.md states no heap for a replica.
+- **Trigger:** two networks with 80,000 customers each change a setting repeatedly. Each replica has a heap of 384 MiB; larger ones were not tried.
+- **Got:** one or two of three replicas exit with `OutOfMemoryError` after about 350 acknowledged changes. With one replica down, the leader does after about 330, and on 0.5.0 after 265.
+- **Repeated:** 3 of 3, and 2 of 2 with a replica down. **Control** (100 customers): 701 changes without an exit.
+- **Cause** (inferred, without a heap dump): a snapshot is due after 48 MiB, but MicroRaft keeps up to a tenth of `commitCountToTakeSnapshot`, 819 entries, behind it, whatever their length. Records of 1 MiB would need 0.8 GiB or more.
+
 ## The connectors
 
 ### With two routers, the limit keeps a large leak in use although every prefix has a valid route
@@ -149,6 +158,35 @@ From the code.
 - `move` on a shared host skips a revoked network and deletes the only host key that its record lists.
 - A backup right after `move` has no usable cached record, since the cache is encrypted for the replaced key.
 - Not run: the loss of unsynced writes (`log export` does not sync its file), the relays' commands, and the upgrade from 0.4.0.
+
+## Leads from testing the fixes
+
+Models noted these at 822e6b3a (the log) and c73243a4 (the rest). They were not checked again after later fixes.
+
+The log:
+
+- A link of 1 Mbit/s with a queue of 1 s and an MTU of 16,000 had five elections in 85 s, although log.md says that the leader stays. No change failed. One run.
+- A repeated `tokens rotate --force` draws another key (seen), so repeating a failed forced rotation still ends the routers' tokens.
+- By reading: a rotation with another overlap counts as a repetition if it ends within an hour of the running one, such as `1d` six days after `7d`.
+- By reading: a relay without the log keeps three bundles ahead for good, and only a host's offer displaces one. A relay that is not the host's would miss the fourth epoch.
+- By reading: a leader hands over to followers of 0.5.0 whose disks are as slow, since they report no fault.
+- Not run: snapshot transfers between 0.5.0 and 0.6.0, the WAL's damage check and the handover.
+
+Holds and clients:
+
+- In 1 of 12 runs, a proven leak had not become `held` 60 s after both hosts of a `FailoverClient` were cut off. Its state was not recorded; the route often moves between the hosts just then.
+- A `FailoverClient` with one host reports a repeated leak as `timeout` or `overloaded` without `leak_held`, until the node's verdict follows (seen).
+- By reading: `Repeater` does not track lapses, so moving a lapsed route ends its incident at the first host.
+- By reading: `MarkedRoutes` briefly reports `leak_held` with `rejection_hold_seconds = 0`.
+- By reading: the relay survey would prefer a near relay that hangs but accepts connections.
+
+Routers, by reading:
+
+- The cross product of kept prefixes and first ASNs in generated filters is a mismatch that no reload repairs.
+- `ReloadSchedule.reloadedCount` is a high-water mark, so a real mismatch beside a shrunken permanent one can wait 15 minutes.
+- One unreadable profile keeps the watcher from rereading the others after a rotation.
+- FRR's own `network 0.0.0.0/0` or aggregate reaches the node, and may switch off the limit of unrouted prefixes, even if it is a discard route.
+- Not run: a rotation on a real watcher, reports, route servers on BIRD and OpenBGPD, asdot and AS4_PATH.
 
 ## A revoked host stays `starting`
 
