@@ -205,7 +205,7 @@ class FilterMeaningTest {
                 "needs BIRD 3");
         String table = "protocol static { aspa { table hopproof_%s; }; route aspa %d providers 9, 4294967295;"
                 + " route aspa 64503 providers 9, 4294967295; %s }\n";
-        String marker = "route aspa 4294967295 providers 65535, 4294967295;";
+        String marker = "route aspa 4294967295 providers 0, 4294967295;";
         try (Namespace router = new Namespace(directory);
                 Neighbors neighbors = new Neighbors(Files.createDirectory(directory.resolve("neighbors")))) {
             neighbors.connectRouter(router);
@@ -245,7 +245,7 @@ class FilterMeaningTest {
                         && RouterKind.listAvailableKinds().contains(kind),
                 "needs BIRD 3");
         String table = "protocol static { aspa { table hopproof_%s; }; route aspa 11 providers 64501; %s }\n";
-        String marker = "route aspa 4294967295 providers 65535, 4294967295;";
+        String marker = "route aspa 4294967295 providers 0, 4294967295;";
         try (Namespace router = new Namespace(directory);
                 Neighbors neighbors = new Neighbors(Files.createDirectory(directory.resolve("neighbors")))) {
             neighbors.connectRouter(router);

@@ -22,8 +22,11 @@ import org.hopproof.router.facts.RouteFilter.KeptRoute;
 record RtrRecords(Map<Integer, List<Integer>> nonProviders, Set<KeptRoute> keptRoutes) {
     static final RtrRecords EMPTY = new RtrRecords(Map.of(), Set.of());
 
-    /** Present while the log is fresh, so that a router prefers this host to a stale one. RFC 7300 reserves both ASNs. */
-    static final Fact FRESH_MARKER = new Fact(-1, 65_535);
+    /**
+     * Present while the log is fresh, so that a router prefers this host to a stale one. No valid path has AS 0. The RTR draft
+     * forbids it beside another provider, but the router files and hosts of 0.5.0 know no other marker.
+     */
+    static final Fact FRESH_MARKER = new Fact(-1, 0);
 
     /** Listed by each record that a route from a provider is checked against. */
     private static final int DOWNSTREAM_MARKER = -1;

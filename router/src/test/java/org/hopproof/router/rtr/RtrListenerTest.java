@@ -31,7 +31,9 @@ import org.slf4j.helpers.NOPLogger;
 /** PDUs are written in hexadecimal, as the draft's diagrams give their fields. */
 class RtrListenerTest implements FilterSource {
     private static final String RESET_QUERY = "0202000000000008";
-    private static final String FRESH_MARKER = "020b010000000014" + "ffffffff" + "0000ffff" + "ffffffff";
+
+    /** The {@code bird-rtr.conf} of every release tests for this record, so it must not change. */
+    private static final String FRESH_MARKER = "020b010000000014" + "ffffffff" + "00000000" + "ffffffff";
 
     private final Transport transport = new Transport("rtr-test", 1, Transport.Interceptor.NONE);
     private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
