@@ -191,6 +191,17 @@ class FilterWatcherTest implements Clock {
     }
 
     @Test
+    void aGrowingMismatchBacksOffToo() {
+        assertThat(listLoadTimes(3600, second -> 1 + second / 5)).hasSizeLessThan(20);
+    }
+
+    @Test
+    void aDoubledMismatchEndsTheBackoffOfAGrowingOne() {
+        assertThat(listLoadTimes(1001, second -> second < 1000 ? 1000 + second : 5000))
+                .endsWith(630, 1000);
+    }
+
+    @Test
     void aRouterThatIsStillApplyingTheFilterGetsNoReload() {
         assertThat(listLoadTimes(100, second -> Math.max(0, 60_000 - 1000 * second)))
                 .containsExactly(0);

@@ -124,6 +124,11 @@ final class AttributeEncoder {
         return !isReflected(parseAttributes(received));
     }
 
+    /** Returns whether the router has the route from iBGP, or from another member of its confederation. */
+    boolean isInternalRoute(ReceivedAttributes received) {
+        return isReflected(parseAttributes(received)) || parser.hasConfederationSegment();
+    }
+
     /** Returns the path, the role and the neighbor as they were verified, in an object that the next call reuses. */
     Update readVerifiedRoute(ReceivedAttributes received) {
         parseAttributes(received);

@@ -24,14 +24,22 @@ record CandidateInspector(CandidateRoutes routes, int asn) implements LeakInspec
                 flags |= FilteringRouter.HAS_OTHER_ROUTE;
             }
             if (routes.getVerdictCode(index) == RouteVerdict.LEAK && routes.hasPathOf(index, leak)) {
-                boolean isTagged = RouterCommunities.isDenied(routes.readVerifiedRoute(index), asn);
-                flags |= isTagged ? FilteringRouter.DENIED | FilteringRouter.TAGGED : FilteringRouter.ACCEPTED;
+                flags |= inspectRoute(index);
             }
             index = routes.prefixes.getNextIndex(index);
         } while (index != firstIndex);
         return (flags & FilteringRouter.HAS_OTHER_ROUTE) == 0 && routes.hasCoveringRoute(leak)
                 ? flags | FilteringRouter.HAS_OTHER_ROUTE
                 : flags;
+    }
+
+    private int inspectRoute(int index) {
+        if (RouterCommunities.isDenied(routes.readVerifiedRoute(index), asn)) {
+            return FilteringRouter.DENIED | FilteringRouter.TAGGED;
+        }
+        return routes.encoder.isInternalRoute(routes.getAttributes(index))
+                ? FilteringRouter.ACCEPTED_OVER_IBGP
+                : FilteringRouter.ACCEPTED;
     }
 
     @Override

@@ -64,16 +64,20 @@ final class PeerInspector implements LeakInspector {
         if (store.isTagged(index)) {
             return FilteringRouter.DENIED | FilteringRouter.TAGGED;
         }
+        // A Loc-RIB does not show the session of a route.
+        int acceptedFlag = (!peer.isLocRib && peer.state.encoding().isInternal())
+                ? FilteringRouter.ACCEPTED_OVER_IBGP
+                : FilteringRouter.ACCEPTED;
         if (peer.isLocRib || peer.isWatched(family, true)) {
-            return FilteringRouter.ACCEPTED;
+            return acceptedFlag;
         }
         // With ADD-PATH, an accepted prefix may be that of another path.
         if (peer.showsImportPolicy(family) && !peer.hasAddPath(family)) {
             // A tag that the store lacks is the neighbor's.
             boolean isAccepted = peer.acceptedPrefixes.containsPrefix(leak) || peer.acceptedPrefixes.isTagged(leak);
-            return isAccepted ? FilteringRouter.ACCEPTED : FilteringRouter.DENIED;
+            return isAccepted ? acceptedFlag : FilteringRouter.DENIED;
         }
-        return instance.isSelected(leak, (int) store.getSets().getDetail(setId)) ? FilteringRouter.ACCEPTED : 0;
+        return instance.isSelected(leak, (int) store.getSets().getDetail(setId)) ? acceptedFlag : 0;
     }
 
     private boolean hasOtherRoute(Update leak) {

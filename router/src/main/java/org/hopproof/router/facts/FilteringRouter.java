@@ -11,11 +11,14 @@ public interface FilteringRouter {
     /** The router shows that its import policy has denied the route. */
     byte DENIED = 2;
 
-    /** The router shows that its import policy has accepted the route. */
+    /** The router shows that its import policy has accepted the route from a neighbor. */
     byte ACCEPTED = 4;
 
     /** With {@link #DENIED}: the route has the import filter's tag, so no other step of the policy has denied it. */
     byte TAGGED = 8;
+
+    /** The router has the route from another router of its network. No import filter applies to such a session. */
+    byte ACCEPTED_OVER_IBGP = 16;
 
     /**
      * What the router shows of its routes that are no leaks.

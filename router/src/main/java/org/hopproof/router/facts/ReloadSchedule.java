@@ -21,11 +21,15 @@ public final class ReloadSchedule {
 
     private long backoffNanos = MIN_DELAY.toNanos();
 
+    /** The delay for more mismatches than {@link #reloadedCount}. It has its own back-off, since a leak can grow for hours. */
+    private long growthBackoffNanos = MIN_DELAY.toNanos();
+
     /** Takes each observation of the router. The caller must reload if it returns true. */
     public boolean isReloadDue(int mismatchCount, long nowNanos) {
         if (mismatchCount == 0) {
             startCount = 0;
             reloadedCount = 0;
+            growthBackoffNanos = MIN_DELAY.toNanos();
             return false;
         }
         // A smaller decline may only be that of withdrawn routes.
@@ -33,16 +37,26 @@ public final class ReloadSchedule {
             startCount = mismatchCount;
             startNanos = nowNanos;
         }
-        // A mismatch that no reload repairs must not delay the repair of a further one.
-        long delayNanos = mismatchCount > reloadedCount ? MIN_DELAY.toNanos() : backoffNanos;
+        long delayNanos = getDelayNanos(mismatchCount);
         if (nowNanos - startNanos < delayNanos) {
             return false;
         }
         backoffNanos = Math.min(2 * delayNanos, MAX_DELAY.toNanos());
+        if (mismatchCount > reloadedCount) {
+            growthBackoffNanos = Math.min(2 * growthBackoffNanos, MAX_DELAY.toNanos());
+        }
         // A count that only fluctuates must not end the back-off again and again.
         reloadedCount = mismatchCount >= reloadedCount / 2 ? Math.max(mismatchCount, reloadedCount) : mismatchCount;
         startCount = 0;
         return true;
+    }
+
+    /** A mismatch that no reload repairs must not delay the repair of further ones. A count can double only a few times. */
+    private long getDelayNanos(int mismatchCount) {
+        if (mismatchCount / 2 >= reloadedCount) {
+            return MIN_DELAY.toNanos();
+        }
+        return mismatchCount > reloadedCount ? growthBackoffNanos : backoffNanos;
     }
 
     /** The time that a load takes is no part of a delay. */

@@ -36,6 +36,10 @@ public final class RouterInspection {
             return (flags & FilteringRouter.HAS_OTHER_ROUTE) == 0 && group.route().role != Role.ROUTE_SERVER_CLIENT;
         }
 
+        boolean isInUse() {
+            return hasFlag(FilteringRouter.ACCEPTED) || hasFlag(FilteringRouter.ACCEPTED_OVER_IBGP);
+        }
+
         boolean hasFlag(byte flag) {
             return (flags & flag) != 0;
         }
@@ -91,7 +95,10 @@ public final class RouterInspection {
             Action action = findAction(route);
             counts[action.ordinal()]++;
             wronglyDeniedCount += (route.hasFlag(FilteringRouter.TAGGED) && isLeftInUse(action)) ? 1 : 0;
-            wronglyAcceptedCount += (action == Action.STILL_IN_USE && !isKept(route)) ? 1 : 0;
+            // No filter of this router removes a route that it has only over iBGP.
+            if (action == Action.STILL_IN_USE && route.hasFlag(FilteringRouter.ACCEPTED) && !isKept(route)) {
+                wronglyAcceptedCount++;
+            }
         }
         mismatchCount = wronglyDeniedCount + wronglyAcceptedCount;
         int exemptCount = counts[Action.EXEMPT.ordinal()];
@@ -175,18 +182,18 @@ public final class RouterInspection {
             return Action.WOULD_REJECT;
         }
         // With several sessions that have the route, one that accepts it decides.
-        if ((route.flags & (FilteringRouter.DENIED | FilteringRouter.ACCEPTED)) == FilteringRouter.DENIED) {
+        if (route.hasFlag(FilteringRouter.DENIED) && !route.isInUse()) {
             return Action.REJECTED;
         }
         if (!route.isDeniedByFilter) {
             return Action.NOT_IN_FILTER;
         }
-        return (route.flags & FilteringRouter.ACCEPTED) != 0 ? Action.STILL_IN_USE : Action.UNCONFIRMED;
+        return route.isInUse() ? Action.STILL_IN_USE : Action.UNCONFIRMED;
     }
 
     public RejectedRoute createReport(Route route, int index) {
         // The tag shows what the router does, whatever the mode, an exemption or the limit intends.
-        boolean isDenied = route.hasFlag(FilteringRouter.TAGGED) && !route.hasFlag(FilteringRouter.ACCEPTED);
+        boolean isDenied = route.hasFlag(FilteringRouter.TAGGED) && !route.isInUse();
         return RejectedRoute.create(
                 address,
                 index,

@@ -233,6 +233,15 @@ class BmpSessionTest {
     }
 
     @Test
+    void distinguishesALeakFromAnInternalPeer() {
+        String leak = encodeUpdate("", encodePath(CUSTOMER, 64500), PREFIX);
+        sendUpdate(POST_POLICY, ASN, leak);
+        assertThat(inspectCustomersLeak()).isEqualTo(FilteringRouter.ACCEPTED_OVER_IBGP);
+        sendUpdate(POST_POLICY, CUSTOMER, leak);
+        assertThat(inspectCustomersLeak()).isEqualTo(FilteringRouter.ACCEPTED_OVER_IBGP | FilteringRouter.ACCEPTED);
+    }
+
+    @Test
     void takesAnyReceivedRouteForAnAlternativeIfTheRouterShowsNoImportPolicy() {
         sendUpdate(0, CUSTOMER, encodeUpdate("", encodePath(CUSTOMER, 64500), PREFIX));
         sendUpdate(0, 64501, encodeUpdate("", encodePath(64501), "08c0"));

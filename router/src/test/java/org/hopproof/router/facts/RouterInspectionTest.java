@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.hopproof.router.facts.FactTableTest.createGroup;
 import static org.hopproof.router.facts.FactTableTest.createPrefixes;
 import static org.hopproof.router.facts.FilteringRouter.ACCEPTED;
+import static org.hopproof.router.facts.FilteringRouter.ACCEPTED_OVER_IBGP;
 import static org.hopproof.router.facts.FilteringRouter.DENIED;
 import static org.hopproof.router.facts.FilteringRouter.TAGGED;
 
@@ -99,6 +100,18 @@ class RouterInspectionTest {
                 }
             }
         }
+    }
+
+    @Test
+    void aLeakOverIbgpIsInUseButNoMismatch() {
+        LeakGroup leak = createGroup(1, createPrefixes(0, 3), 2, 3, 4);
+        byte[] flags = {ACCEPTED_OVER_IBGP, ACCEPTED_OVER_IBGP | DENIED | TAGGED, ACCEPTED_OVER_IBGP | ACCEPTED};
+        RouteFilter filter = new RouteFilter(true, List.of(leak.proof().pattern()), List.of());
+        RouterInspection inspection = new RouterInspection(
+                "192.0.2.1", 0, OtherRoutes.NONE, List.of(leak), List.of(flags), filter, LIMIT_OF_10, Set.of());
+        assertThat(listActions(inspection)).containsOnly(Action.STILL_IN_USE);
+        assertThat(inspection.getStatus().unfilteredCount()).isEqualTo(3);
+        assertThat(inspection.getMismatchCount()).isEqualTo(1);
     }
 
     @Test
