@@ -507,6 +507,7 @@ the [manual](../docs/README.md) describes the present.
 - [rejoin-waits-for-unshared-network](bug-rejoin-waits-for-unshared-network.md): A host with an empty disk hung if one of its networks had no standby.
 - [rejoined-host-enforces](bug-rejoined-host-enforces.md): A host that rejoined from an empty disk enforced in a report-only network.
 - [relay-without-log-drops-bundle](bug-relay-without-log-drops-bundle.md): A relay without the log dropped a current bundle after 60 s.
+- [reload-loop](bug-reload-loop.md): A growing leak from iBGP made the watcher reload every 10 s.
 - [reload-lowers-router-counters](bug-reload-lowers-router-counters.md): Removing a router fired the alert for flapping.
 - [removal-hides-mode-of-old-standby](bug-removal-hides-mode-of-old-standby.md): A move silently dropped the enforcement mode of a standby of 0.3.0 that had removed the lost committer.
 - [removal-hides-standby-added-after-backup](bug-removal-hides-standby-added-after-backup.md): A move from a backup taken before `standby add` silently drops the mode of a standby of 0.3.0 that had removed the backup's host.
@@ -567,6 +568,7 @@ the [manual](../docs/README.md) describes the present.
 - [router-mode-of-older-host-ignored](bug-router-mode-of-older-host-ignored.md): A router's mode that a host of 0.3.0 had acknowledged was ignored by upgraded hosts.
 - [rtr-draft](bug-rtr-draft.md): The RTR listener violated draft-ietf-sidrops-8210bis in three ways.
 - [rtr-marker-asn](bug-rtr-marker-asn.md): A leak with AS4294967295 in its path passed BIRD 3's filter.
+- [rtr-marker-upgrade](bug-rtr-marker-upgrade.md): With the `bird-rtr.conf` of 0.5.0, a stale host overrode the fresh one.
 - [rtr-source-address](bug-rtr-source-address.md): BIRD opened RTR from another address.
 - [rtr-stale-kept-routes](bug-rtr-stale-kept-routes.md): A stale host's kept routes overrode the fresh host in BIRD 3.
 - [search-passes-snapshot](bug-search-passes-snapshot.md): An upgraded leader never caught up a lagging follower of 0.3.0.

@@ -17,7 +17,7 @@
 | A plain exponential back-off | One neighbor that ignores route refreshes would keep it at its maximum, and delay every other repair |
 | Count tagged routes that a stale host has not evaluated | The standby's facts may deny them rightly |
 
-**Cost.** A repair takes 10 s plus the load. A router that needs longer than 10 s without visible progress gets a needless reload, and a mismatch that nothing repairs costs four reloads an hour.
+**Cost.** A repair takes 10 s plus the load. A router that needs longer than 10 s without visible progress gets a needless reload, and a mismatch that nothing repairs, [even a growing one](bug-reload-loop.md), costs four reloads an hour.
 Each route takes up to three more bits, and over BMP with both tables a tagged prefix 24 bytes. The effect on the rate of updates was not measured.
 
 **Not covered.** A vendor's router sets no tag, so a valid route that an old filter denies looks like one that the operator's policy denies. A new session still reloads it.

@@ -79,6 +79,29 @@ After a fix, delete the bug's script, its lines in `cases.txt`, its row in the R
 - `filtering/frr.conf` has since moved to BGP, so the script configures BMP itself.
 - Cause: `MessageHandler.prepareRoute` treats an internal route with an empty path as a withdrawal, so `PeerInspector.hasOtherRoute` cannot find it.
 
+### The watcher reloads while FRR is still applying the filter
+
+- **Script:** `filters/reload_during_slow_refresh.py [--kind frr10]`, 80 s. Its provider delays the refresh by 30 s, so that the result does not depend on the machine.
+- A needless load, without a fault. It came with the [repair of filters](filter-repair.md), which stays: without that, a router that has lost its filter uses leaks until the filter next changes.
+- Trigger: FRR 10 has a provider's 1,000,000 routes, and one leak after them. The refresh takes over 10 s.
+- Expected: one load. Got: two, so the provider sends its table twice. The leak is rejected after 17 to 19 s, as in 0.5.0 (18 s).
+- Repeated 2 of 2 times on a busy machine. FRR 8 took 8 s and had one load, like the control with 1,000 routes.
+- Cause: `ReloadSchedule` sees progress only in the number of mismatches, which stays 1 until the refresh reaches the leak. No fix was tried; a first delay that grows with the router's table is the likely one.
+
+### FRR keeps the BMP target of 0.5.0, and with it the crash, until the operator removes it
+
+- **Script:** `filters/frr_bmp_large_update.py [--kind frr10]`, 60 s.
+- Trigger: the new `filtering/frr.conf` is loaded over that of 0.5.0, without the changelog's `no bmp targets hopproof`. A neighbor sends an UPDATE of 65,535 bytes.
+- Got: each leak is listed twice, nothing warns, and `bgpd` aborts by a bug of its own, on FRR 8 and 10. After the changelog's command, both list the leak once and survive.
+- The file cannot have that command: without `-M bmp`, which it no longer needs, `vtysh -f` then exits with 2 on both releases. The file's header gives the command.
+- Seen once beside it: on FRR 8, a second load of the file exits with 13, at `graceful-restart-disable`.
+
+### The RTR marker of a fresh log lists AS 0 beside another provider
+
+- **Script:** `filters/rtr_marker_lists_as0.py`, 20 s.
+- draft-ietf-sidrops-8210bis (section 5.12) tells a router to answer such a record with an error. BIRD 3.1.8 and 3.4.1 accept it.
+- Another marker [gave wrong answers beside 0.5.0](bug-rtr-marker-upgrade.md). A fix needs two releases: first a `bird-rtr.conf` that accepts both markers, and later nodes that send the new one.
+
 ## The operator's tools
 
 ### A forced recovery that loses a listing leaves a provider unprovable for up to 7 days, and drops the claim for good
