@@ -12,6 +12,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 import org.hopproof.core.BadInputException;
 import org.hopproof.core.path.Asn;
@@ -51,6 +52,7 @@ final class FileUpdater {
     private CompletableFuture<@Nullable Void> lastUpdate = CompletableFuture.completedFuture(null);
 
     private volatile @Nullable String failure;
+    private volatile boolean mayHaveRestoredLimits = true;
 
     /** {@code origins} and {@code provers} have one order. */
     FileUpdater(
@@ -64,6 +66,11 @@ final class FileUpdater {
 
     void requestUpdate() {
         isUpdateDue.set(true);
+    }
+
+    /** Returns false once an update has found no restored limits. Until then a network's new status may end its own. */
+    boolean mayHaveRestoredLimits() {
+        return mayHaveRestoredLimits;
     }
 
     boolean isUpdateDue() {
@@ -103,13 +110,29 @@ final class FileUpdater {
         try {
             updateAccessFile();
             updateAdmissionFile();
-            if (files.hasRestoredLimits()
-                    && provers.stream().allMatch(prover -> hasLoggedLimits(prover) || hasLeft(prover))) {
-                Files.delete(files.getRestoredLimitsFile());
-            }
+            updateRestoredLimits();
         } catch (IOException | BadInputException e) {
             failure = "an update of the files in " + files.keyDirectory() + " has failed: " + e.getMessage();
             LOGGER.warn("Cannot update the files in {}: {}", files.keyDirectory(), e.getMessage());
+        }
+    }
+
+    /** Each network ends its restore alone, since another may stay revoked for good. */
+    private void updateRestoredLimits() throws IOException {
+        mayHaveRestoredLimits = Files.exists(files.getRestoredLimitsFile());
+        if (!mayHaveRestoredLimits) {
+            return;
+        }
+        IntPredicate hasRestoredLimits = files.loadRestoredLimits();
+        List<Integer> finishedAsns = provers.stream()
+                .filter(prover ->
+                        !hasRestoredLimits.test(prover.getAsn()) || hasLoggedLimits(prover) || hasLeft(prover))
+                .map(Prover::getAsn)
+                .toList();
+        if (finishedAsns.size() == provers.size()) {
+            Files.delete(files.getRestoredLimitsFile());
+        } else if (finishedAsns.stream().anyMatch(hasRestoredLimits::test)) {
+            files.saveRestoredLimits(finishedAsns);
         }
     }
 

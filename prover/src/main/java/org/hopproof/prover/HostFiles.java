@@ -6,8 +6,12 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.IntPredicate;
+import java.util.stream.Collectors;
 import org.hopproof.core.BadInputException;
+import org.hopproof.core.path.Asn;
 import org.hopproof.net.DurableFiles;
 import org.hopproof.net.Fingerprint;
 import org.hopproof.net.Identity;
@@ -24,7 +28,7 @@ import org.hopproof.prover.state.NetworkOrigin;
  * keyDirectory     host.pem          the TLS key, from which the key that decrypts the records derives
  *                  access.json       each network's pre-shared key, and its first record until the log has one
  *                  admission.json    the public keys of a host's only network
- *                  limits.restored   empty; from a restore without the records until they list this host's limits
+ *                  limits.restored   from a restore until all records list this host's limits: the ASNs of those that do
  * dataDirectory    records.db        the cached records
  *                  links.bin         the verifiers' answers and tokens
  *                  mirror.bin        the directory
@@ -64,9 +68,19 @@ public record HostFiles(Path keyDirectory, Path dataDirectory) {
         return keyDirectory.resolve("limits.restored");
     }
 
-    /** See {@link org.hopproof.prover.state.LocalWriter#hasRestoredLimits}. */
-    public boolean hasRestoredLimits() {
-        return Files.exists(getRestoredLimitsFile());
+    /** Returns {@link org.hopproof.prover.state.LocalWriter#hasRestoredLimits}. A damaged line exempts no network. */
+    public IntPredicate loadRestoredLimits() throws IOException {
+        if (!Files.exists(getRestoredLimitsFile())) {
+            return asn -> false;
+        }
+        Set<String> lines = Set.copyOf(Files.readAllLines(getRestoredLimitsFile(), StandardCharsets.ISO_8859_1));
+        return asn -> !lines.contains(Asn.format(asn));
+    }
+
+    /** Marks the host's limits as restored for every network but {@code finishedAsns}. */
+    public void saveRestoredLimits(List<Integer> finishedAsns) throws IOException {
+        String text = finishedAsns.stream().map(asn -> Asn.format(asn) + "\n").collect(Collectors.joining());
+        DurableFiles.writeSecret(getRestoredLimitsFile(), text.getBytes(StandardCharsets.ISO_8859_1));
     }
 
     /** Returns the file that has the host key, which version 0.4.0 and earlier kept in the data directory. */

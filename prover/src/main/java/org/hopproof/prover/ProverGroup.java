@@ -86,7 +86,8 @@ public final class ProverGroup implements QuestionHandler, Closeable {
             WriterKey key,
             BudgetSettings limits,
             LogClient client,
-            Clock clock) {
+            Clock clock)
+            throws IOException {
         this.files = files;
         this.lock = lock;
         this.cache = cache;
@@ -109,7 +110,7 @@ public final class ProverGroup implements QuestionHandler, Closeable {
                 new RetainingScheme(),
                 clock,
                 new SecureRandom(),
-                files.hasRestoredLimits());
+                files.loadRestoredLimits());
         driver = new StateDriver(writer, origins, client, cache, dispatcher, executor);
         mirror = driver.getMirror();
         responder = new Responder(mirror, questionCounters);

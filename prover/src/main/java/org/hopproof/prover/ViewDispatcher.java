@@ -73,14 +73,13 @@ final class ViewDispatcher implements StateDriver.Listener {
         }
         NetworkState cached = view.cached();
         NetworkState earlier = prover.getView().cached();
-        boolean hasLeft =
-                view.status() == StateStatus.REMOVED && prover.getView().status() != StateStatus.REMOVED;
+        boolean hasNewStatus = view.status() != prover.getView().status();
         prover.setView(view);
         if (record != null && previous != null && !record.getCredentials().equals(previous.getCredentials())) {
             credentialVersion.incrementAndGet();
         }
         if (haveKeysChanged
-                || hasLeft
+                || (hasNewStatus && (view.status() == StateStatus.REMOVED || fileUpdater.mayHaveRestoredLimits()))
                 || (cached != null
                         && (earlier == null || !cached.getWritersList().equals(earlier.getWritersList())))) {
             fileUpdater.requestUpdate();

@@ -28,6 +28,7 @@ import org.hopproof.log.directory.Admission;
 import org.hopproof.log.directory.Directory;
 import org.hopproof.log.directory.Federation;
 import org.hopproof.net.Clock;
+import org.hopproof.net.Database;
 import org.hopproof.net.DurableFiles;
 import org.hopproof.net.Identity;
 import org.hopproof.prover.HostFiles;
@@ -159,7 +160,7 @@ final class HostRestore {
                 || asns.stream()
                         .anyMatch(asn -> !records.containsKey(asn) && denials.get(asn) != StateStatus.REMOVED)) {
             DurableFiles.createSecretDirectory(hostFiles.keyDirectory());
-            DurableFiles.writeSecret(hostFiles.getRestoredLimitsFile(), new byte[0]);
+            hostFiles.saveRestoredLimits(List.of());
         }
         saveHostKey();
         restoreState();
@@ -344,8 +345,17 @@ final class HostRestore {
 
     /** Returns whether this disk caches a write that {@code logged} lack. Then the log has lost the host's addition. */
     private boolean hasLaterRecord(List<NetworkState> logged) throws IOException {
-        Map<Integer, NetworkState> cached =
-                files.decryptRecords(hostKey, source.origins(), StateCache.readCiphertexts(files.getDataDirectory()));
+        Map<Integer, byte[]> ciphertexts;
+        try {
+            ciphertexts = StateCache.readCiphertexts(files.getDataDirectory());
+        } catch (IOException e) {
+            if (Database.isEnvironmentFailure(e)) {
+                throw e;
+            }
+            // The node sets a damaged cache aside, so it has no record to write back.
+            return false;
+        }
+        Map<Integer, NetworkState> cached = files.decryptRecords(hostKey, source.origins(), ciphertexts);
         return logged.stream()
                 .anyMatch(state -> cached.containsKey(state.getAsn())
                         && !States.includesWrites(state, cached.get(state.getAsn())));

@@ -41,7 +41,7 @@ public final class MoveCommand implements Callable<Integer> {
         NodeFiles files = config.loadFiles();
         HostMove move = new HostMove(
                 files,
-                recoveryKey.listKeys(files, asnText).stream()
+                recoveryKey.listMoveKeys(files, asnText).stream()
                         .map(RecoveryKey::of)
                         .toList(),
                 report);

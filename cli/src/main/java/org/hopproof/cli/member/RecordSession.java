@@ -98,7 +98,7 @@ final class RecordSession implements Closeable {
                             new TreeScheme(),
                             Clock.SYSTEM,
                             new SecureRandom(),
-                            isHost && files.getHostFiles().hasRestoredLimits()),
+                            isHost ? files.getHostFiles().loadRestoredLimits() : asn -> false),
                     isHost
                             ? origins
                             : origins.stream().map(RecordSession::omitImport).toList(),

@@ -14,12 +14,22 @@ final class RecoveryKeyOption {
     @Option(
             names = "--recovery-key",
             paramLabel = "FILE",
-            description = "The recovery key. Default: " + AccessFile.RECOVERY_KEY_NAME
-                    + " and recovery-ASN.key beside the configuration, if they are still there.")
+            description =
+                    "The recovery key. Default: " + AccessFile.RECOVERY_KEY_NAME
+                            + " and recovery-ASN.key beside the configuration, if they are still there. move reads the latter only with --as.")
     private @Nullable Path file;
 
     boolean isGiven() {
         return file != null;
+    }
+
+    /** Like {@link #listKeys}, but reads {@code recovery-ASN.key} only for {@code asnText}: a departure leaves that file. */
+    List<AccessFile> listMoveKeys(NodeFiles files, @Nullable String asnText) throws IOException {
+        if (file != null || asnText != null) {
+            return listKeys(files, asnText);
+        }
+        Path keyFile = files.getRecoveryKeyFile();
+        return Files.exists(keyFile) ? List.of(RecoveryKey.loadFile(keyFile)) : List.of();
     }
 
     /** Returns the given key, or else the one on this machine for {@code asnText}; if that is null, all of them. */

@@ -5,6 +5,8 @@ import static org.hopproof.net.Polling.waitUntil;
 
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.StandardOpenOption;
+import java.util.List;
 import java.util.stream.Stream;
 import org.hopproof.net.Fingerprint;
 import org.hopproof.prover.Prover;
@@ -93,6 +95,58 @@ class RemovedHostRestoreTest extends MemberTestBase {
         waitForState(provers.findProver(ASN), State.READY);
         waitForState(provers.findProver(OTHER_ASN), State.NO_POLICY);
         assertThat(listHosts(provers.findProver(ASN))).doesNotContain(removed);
+    }
+
+    @Test
+    void damagedCacheDoesNotBlockTheRestoreOfARemovedHost() throws IOException {
+        startNode("first");
+        addStandby("second");
+        startNode("second");
+        stopNodes();
+        Fingerprint removed = loadFingerprint("second");
+        run("standby remove --config @first/node.toml --fingerprint " + removed);
+        Files.write(getPath("second/data/records.db"), new byte[4096], StandardOpenOption.WRITE);
+
+        run("restore --config @second/node.toml --input @first/recovery.key");
+
+        assertThat(listHosts(startNode("second")))
+                .contains(loadFingerprint("second"))
+                .doesNotContain(removed);
+    }
+
+    @Test
+    void revokedNetworkKeepsItsLimitsWithoutFreezingThoseOfTheOthers() throws IOException {
+        startNode("first");
+        runInit("other", Integer.toString(OTHER_ASN));
+        admitMember("other");
+        waitForState(launchNode("other").getProvers().findProver(OTHER_ASN), State.NO_POLICY);
+        stopNodes();
+        run("restore --config @first/node.toml --input @other/recovery.key --move");
+        waitForState(launchNode("first").getProvers().findProver(OTHER_ASN), State.NO_POLICY);
+        saveBackup("");
+        stopNodes();
+        run("federation revoke --federation @log/federation.toml " + OTHER_ASN);
+        run(formatRestore("new"));
+        startNode("new");
+        waitUntil(() -> getPath("new/limits.restored").toFile().length() > 0);
+        stopNodes();
+
+        BudgetSettings raised = new BudgetSettings(64, 16, null);
+        for (BudgetSettings limits : List.of(raised, new BudgetSettings(0, 16, null), raised)) {
+            configureLimits("new", limits);
+            Prover restored = startNode("new");
+            waitUntil(() -> States.getConfiguredLimits(restored.findRecord()).equals(limits));
+            assertThat(States.getLimits(restored.findRecord())).isEqualTo(limits);
+            stopNodes();
+        }
+
+        admitMember("other");
+        Prover readmitted = launchNode("new").getProvers().findProver(OTHER_ASN);
+        waitForState(readmitted, State.NO_POLICY);
+        waitUntil(() -> States.getConfiguredLimits(readmitted.findRecord()).equals(raised));
+        assertThat(States.getLimits(readmitted.findRecord()))
+                .isEqualTo(raised.selectStricter(BudgetSettings.DEFAULT))
+                .isNotEqualTo(raised);
     }
 
     @Test

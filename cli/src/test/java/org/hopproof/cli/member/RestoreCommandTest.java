@@ -309,6 +309,7 @@ class RestoreCommandTest extends MemberTestBase {
         Files.delete(getPath("first/recovery.key"));
         Path keyFile = getPath("first/host.pem");
         byte[] oldKey = Files.readAllBytes(keyFile);
+        Fingerprint replaced = loadFingerprint("first");
         run("move --config @first/node.toml");
         Fingerprint pending = loadFingerprint("first");
         Files.move(keyFile, new PendingFile(keyFile).getPath());
@@ -318,7 +319,7 @@ class RestoreCommandTest extends MemberTestBase {
 
         assertThat(listHosts(startNode("first")))
                 .containsExactly(loadFingerprint("first"))
-                .doesNotContain(pending);
+                .doesNotContain(replaced, pending);
     }
 
     @Test

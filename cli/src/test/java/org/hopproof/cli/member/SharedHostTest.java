@@ -87,6 +87,20 @@ class SharedHostTest extends MemberTestBase {
     }
 
     @Test
+    void moveWithADamagedHostKeyLeavesADepartedNetwork() throws IOException {
+        addOtherNetwork();
+        run("restore --config @shared/node.toml --input @first/recovery-64505.key --move");
+        Files.writeString(getPath("first/host.pem"), "");
+
+        assertThat(run("move --config @first/node.toml")).contains("move --as " + OTHER_ASN);
+
+        NodeFiles files = loadFiles("shared");
+        assertThat(RecordSession.listReadable(files, files.loadIdentity(), files.selectNetworks(null)))
+                .containsExactly(OTHER_ASN);
+        startNode("first");
+    }
+
+    @Test
     void backupHoldsEachRecoveryKeyOnTheMachineAndNamesTheMissingOnes() throws IOException {
         addOtherNetwork();
         saveBackup("");

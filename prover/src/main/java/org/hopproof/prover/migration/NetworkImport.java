@@ -5,6 +5,7 @@ import java.nio.ByteBuffer;
 import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -415,12 +416,32 @@ public final class NetworkImport implements NetworkOrigin {
                 createEnrollmentEntry(localHost).toBuilder()
                         .setConfiguredLimits(States.toLimits(configuredLimits))
                         .build());
-        for (OldRequest request : OldRequest.listUnapplied(queue, selectSecrets(state.getSecuritySequence()))) {
-            if (request.timeMillis() != REVOCATION_MILLIS) {
-                enrolled = applyStandbyRequest(enrolled, request, context);
+        return RecordSizeLimit.fitRecord(applyStandbyQueue(enrolled, context), this::addWarning);
+    }
+
+    /**
+     * Applies each queued rotation only if the record still has a secret that it would replace at this host. Otherwise it
+     * may have been applied before, as after the restore of a backup, and would bring back a revoked secret.
+     */
+    private NetworkState applyStandbyQueue(NetworkState state, Change.Context context) {
+        OldSecrets secrets = selectSecrets(state.getSecuritySequence());
+        NetworkState local = convertSecrets(secrets);
+        NetworkState updated = state;
+        for (OldRequest request : OldRequest.listUnapplied(queue, secrets)) {
+            if (request.timeMillis() == REVOCATION_MILLIS) {
+                continue;
             }
+            List<ByteString> replaced = request.listReplacedSecrets(local);
+            if (replaced.isEmpty() || !Collections.disjoint(replaced, request.listReplacedSecrets(updated))) {
+                updated = applyStandbyRequest(updated, request, context);
+            } else {
+                addWarning("a rotation that was queued at this host is skipped, because the network has replaced that"
+                        + " secret since; if this host's profiles are refused, run 'hopproof rotate credential', and"
+                        + " repeat a 'rotate all' that has not taken effect");
+            }
+            local = convertRequest(request).update().apply(local, context);
         }
-        return RecordSizeLimit.fitRecord(enrolled, this::addWarning);
+        return updated;
     }
 
     /** Applies a request that was queued at this host to the record of another. */

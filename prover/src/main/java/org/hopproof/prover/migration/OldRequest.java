@@ -6,6 +6,8 @@ import java.util.List;
 import org.hopproof.core.crypto.Sha256;
 import org.hopproof.net.Binary;
 import org.hopproof.net.Fingerprint;
+import org.hopproof.prover.state.proto.CredentialHashes;
+import org.hopproof.prover.state.proto.NetworkState;
 
 /** A change of secrets that a command has queued in an old store, for a node that has not run since. */
 record OldRequest(int asn, long timeMillis, Kind kind, byte[] value) {
@@ -41,6 +43,22 @@ record OldRequest(int asn, long timeMillis, Kind kind, byte[] value) {
 
     boolean removesHost(Fingerprint host) {
         return kind == Kind.REVOKE_ALL || (kind == Kind.REMOVE_HOST && host.equals(Fingerprint.fromBytes(value)));
+    }
+
+    /** Returns the keys and credential hashes of {@code state} that this request replaces. */
+    List<ByteString> listReplacedSecrets(NetworkState state) {
+        CredentialHashes hashes = state.getCredentials();
+        return switch (kind) {
+            case ROUTER_CREDENTIAL -> List.of(hashes.getRouter());
+            case OPERATOR_CREDENTIAL -> List.of(hashes.getOperator());
+            case KEY_ROTATION -> List.of(state.getKeys().getSecret());
+            case REVOKE_ALL ->
+                List.of(
+                        hashes.getRouter(),
+                        hashes.getOperator(),
+                        state.getBudget().getTokenKey());
+            case ADD_HOSTS, REMOVE_HOST -> List.of();
+        };
     }
 
     /** Returns the first or second credential hash of {@link #value}. */

@@ -209,7 +209,9 @@ public final class WriteDraft {
         NetworkState enrolled = isEnrolling ? author.origin.enrollHost(state, context) : state;
         NetworkState updated = HostChanges.putWriter(enrolled, ownEntry);
         BudgetSettings stricter = States.getLimits(updated).selectStricter(States.getLimits(enrolled));
-        return author.writer.hasRestoredLimits() && base.logged != null && !stricter.equals(States.getLimits(updated))
+        return author.writer.hasRestoredLimits().test(state.getAsn())
+                        && base.logged != null
+                        && !stricter.equals(States.getLimits(updated))
                 ? AccessChanges.setLimits(stricter).update().apply(updated, context)
                 : updated;
     }

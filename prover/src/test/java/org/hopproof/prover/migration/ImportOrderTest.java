@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Random;
 import org.hopproof.core.policy.Policy;
@@ -13,6 +14,7 @@ import org.hopproof.log.register.LogState;
 import org.hopproof.log.register.RegisterTable;
 import org.hopproof.net.Identity;
 import org.hopproof.net.Json;
+import org.hopproof.prover.state.AccessChanges;
 import org.hopproof.prover.state.Change;
 import org.hopproof.prover.state.NetworkOrigin;
 import org.hopproof.prover.state.PolicyChanges;
@@ -25,6 +27,7 @@ import org.hopproof.prover.store.Access;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** No import undoes an acknowledged change, whichever host starts first, and each import that waits has a remedy. */
@@ -82,6 +85,48 @@ class ImportOrderTest {
                 .isTrue();
         assertThat(States.listHosts(state))
                 .containsExactly(federation.loadKey(STANDBY).getFingerprint());
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"ROUTER_CREDENTIAL", "OPERATOR_CREDENTIAL", "KEY_ROTATION", "REVOKE_ALL"})
+    void standbysQueueUndoesNoLaterRotation(OldRequest.Kind kind) throws Exception {
+        unpackRelease();
+        federation.queueRequest(
+                STANDBY,
+                kind,
+                kind == OldRequest.Kind.KEY_ROTATION
+                        ? NetworkKeys.generate().toBytes()
+                        : OldFederation.hashAll("queued", "also queued"));
+        SteppedWriter committer = federation.startHost(COMMITTER);
+        committer.applyChange(AccessChanges.replaceCredential(Access.ROUTER, "router")
+                .andThen(AccessChanges.replaceCredential(Access.OPERATOR, "operator"))
+                .andThen(AccessChanges.rotateKeys(NetworkKeys.generate()))
+                .andThen(AccessChanges.rotateTokenKey(Duration.ZERO)));
+        NetworkState expected = committer.getState();
+
+        NetworkImport origin = federation.loadImport(STANDBY);
+        NetworkState state =
+                federation.startHost(federation.loadKey(STANDBY), origin).getState();
+
+        assertThat(state.getCredentials()).isEqualTo(expected.getCredentials());
+        assertThat(state.getKeys().getSecret()).isEqualTo(expected.getKeys().getSecret());
+        assertThat(state.getBudget()).isEqualTo(expected.getBudget());
+        assertThat(States.listHosts(state)).hasSize(2);
+        assertThat(origin.listWarnings()).anyMatch(warning -> warning.contains("hopproof rotate"));
+    }
+
+    @Test
+    void queuedRevocationAppliesWhileASecretThatItEndsWorks() throws Exception {
+        unpackRelease();
+        federation.queueRequest(STANDBY, OldRequest.Kind.REVOKE_ALL, OldFederation.hashAll("router", "operator"));
+        SteppedWriter committer = federation.startHost(COMMITTER);
+        committer.applyChange(AccessChanges.replaceCredential(Access.ROUTER, "other router")
+                .andThen(AccessChanges.replaceCredential(Access.OPERATOR, "other operator")));
+
+        NetworkState state = federation.startHost(STANDBY).getState();
+
+        assertThat(States.authenticate(state, "operator")).isEqualTo(Access.OPERATOR);
+        assertThat(committer.runUntilIdle()).isEqualTo(StateStatus.REMOVED);
     }
 
     @Test
