@@ -374,16 +374,16 @@ final class Repeater {
             completeMove(request, host, result);
             return;
         }
-        if (request.leak != null
-                && host != request.leakHost
-                && !(isConclusive(result) && replacesLeak(request.leak, result))) {
+        KnownLeak otherLeak = host == request.leakHost ? null : request.leak;
+        boolean isRefuted = otherLeak != null && otherLeak.isRefutedBy(result);
+        if (otherLeak != null && !isRefuted && !(isConclusive(result) && isLeak(result))) {
             if (request.pendingMask == 0 && request.heldResult != null) {
                 completeRequest(request, request.heldHost, request.heldResult);
             }
             return;
         }
         recordLeak(request, host, result);
-        if (isConclusive(result)) {
+        if (isConclusive(result) || isRefuted) {
             scoreResult(request, host);
             completeRequest(request, host, result);
             return;
@@ -459,8 +459,10 @@ final class Repeater {
     private void completeMove(Request request, int host, Result result) {
         long routeId = request.routeId;
         KnownLeak leak = findOwnerHost(request.slot) == NONE ? null : routes.findLeak(request.slot);
-        boolean mayReplace =
-                result.verdict != Verdict.REFUSED && (isLeak(result) || findOwnerHost(request.slot) == NONE);
+        boolean mayReplace = result.verdict != Verdict.REFUSED
+                && (isLeak(result)
+                        || findOwnerHost(request.slot) == NONE
+                        || (leak != null && leak.isRefutedBy(result)));
         if (!isConclusive(result) && !mayReplace) {
             removeRequest(request);
             hosts[host].withdraw(routeId);

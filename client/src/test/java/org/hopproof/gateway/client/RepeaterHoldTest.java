@@ -21,6 +21,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A log outage begins while the first of two hosts watches a proven leak. The router must keep rejecting it. */
 class RepeaterHoldTest implements FailoverListener {
@@ -105,7 +106,7 @@ class RepeaterHoldTest implements FailoverListener {
         repeater.startScan();
         scheduler.advanceTick();
         hosts.get(1).state = HostState.OPEN;
-        answerRequests(1, createUnknown(reason, false));
+        answerRequests(1, createResult(Answer.NONE, reason));
 
         assertThat(isRejected).isTrue();
         assertThat(hosts.get(0).isWatching).isTrue();
@@ -123,6 +124,25 @@ class RepeaterHoldTest implements FailoverListener {
         answerRequests(1, createUnknown(Reason.STALE_LOG, false));
 
         assertThat(isRejected).isTrue();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void refutationByTheOtherHostEndsTheHoldAlthoughAnAnswerIsMissing(boolean isRepeated) {
+        if (isRepeated) {
+            announceRoute();
+            answerRequests(0, createUnknown(Reason.STALE_LOG, true));
+        } else {
+            repeater.startScan();
+            scheduler.advanceTick();
+        }
+        assertThat(hosts.get(1).pendingTags).isNotEmpty();
+
+        answerRequests(1, createResult(Answer.PROVIDER, Reason.UNREACHABLE));
+
+        assertThat(isRejected).isFalse();
+        assertThat(hosts.get(0).isWatching).isFalse();
+        assertThat(hosts.get(1).isWatching).isTrue();
     }
 
     static LongStream listSeeds() {
