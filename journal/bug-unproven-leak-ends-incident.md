@@ -5,9 +5,9 @@ Found by a model, testing 0.5.0, while the node of the leaker's provider was dow
 **Causes.** `RouteTable.announceRoute` ended a lapse on any announcement. `IncidentClients` took a returned client's silence for a withdrawal, although a route without answers is never reported.
 
 **Fix.** A repetition [keeps the lapse](leak-end.md). Before a returned client is dropped, `UnansweredLinkScan` looks for a route of that client over the incident's link whose result lacks a member's answer.
-It reads the flags of the watched paths and asks nothing. Any undecided route was rejected as the criterion: most paths have a non-member, so few incidents would ever have ended.
+It asks nothing, and [ignores a route that cannot leak there](bug-innocent-route-keeps-incident-open.md). Any undecided route was rejected as the criterion: most paths have a non-member, so few incidents would ever have ended.
 
-**Cost.** Such an end comes 2 s later. A silent member on an innocent route over the link keeps the incident `unknown`, and repeats the scan every 3 s.
+**Cost.** Such an end comes 2 s later. The scan repeats every 3 s while the answer is missing.
 
 **Not covered.** A restart together with an expired ASPA record, since nothing then tells the route from one that was never provable; and the one incident that gathers the leaks past 10,000 links.
 

@@ -292,7 +292,9 @@ class LeakTrackerTest {
         assertThat(listIncidents().get(1))
                 .extracting(IncidentReport::start, IncidentReport::end, IncidentReport::peakPrefixCount)
                 .containsExactly(before.get(1).start(), null, 100);
+        visibility = Visibility.VISIBLE;
         listener.onLeakEnd(2, 0);
+        waitUntil(this::listStates, states -> !states.contains(IncidentState.UNKNOWN));
         awaitRouteCount(0);
         nowSeconds.addAndGet(60);
         awaitEvents("incident_started 1", "incident_started 2", "incident_ended 2", "incident_ended 1");
@@ -371,6 +373,22 @@ class LeakTrackerTest {
         listener.onSessionEnd(1);
 
         keepVisibility(Visibility.VISIBLE, 100_000);
+        keepVisibility(Visibility.VISIBLE, 0);
+
+        assertThat(listStates()).containsExactly(IncidentState.UNKNOWN);
+        hasUnansweredRoute = false;
+        waitUntil(this::listStates, List.of(IncidentState.ENDED)::equals);
+    }
+
+    @Test
+    void withdrawalOfAProvenLeakDoesNotEndTheIncidentOfAReturnedRouterWithAnUnansweredRoute() throws Exception {
+        hasUnansweredRoute = true;
+        startTracker(false, Long.MAX_VALUE);
+        listener.onLeakStart(createLeak(1, 0, formatPrefix(0), 20, 30));
+        listener.onSessionEnd(1);
+        listener.onLeakStart(createLeak(2, 1, formatPrefix(1), 20, 30));
+        listener.onLeakEnd(2, 1);
+
         keepVisibility(Visibility.VISIBLE, 0);
 
         assertThat(listStates()).containsExactly(IncidentState.UNKNOWN);

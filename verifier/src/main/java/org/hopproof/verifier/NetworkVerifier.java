@@ -182,7 +182,7 @@ public final class NetworkVerifier implements Verifier, WatchedTable {
 
     @Override
     public CompletableFuture<Set<ClientLink>> findUnansweredLinks(Set<ClientLink> links) {
-        return visitTables((table, watcher) -> new UnansweredLinkScan(table, watcher, links).start())
+        return visitTables((table, watcher) -> new UnansweredLinkScan(table, watcher, links).findLinks())
                 .thenApply(sets -> sets.stream().flatMap(Set::stream).collect(Collectors.toSet()));
     }
 

@@ -94,7 +94,7 @@ public interface WatchedTable {
     /** Returns those of {@link #listWatchingClients}, and the clients that {@link Verifier#setClientConnected} has reported. */
     Set<String> listConnectedClients();
 
-    /** Returns those of {@code links} that carry a route without a proven leak whose result lacks the answer of a member. */
+    /** Returns those of {@code links} on which a member's missing answer may hide the leak of a watched route. */
     CompletableFuture<Set<ClientLink>> findUnansweredLinks(Set<ClientLink> links);
 
     /** Reports those of a session's {@code routeIds} that still leak to the listeners again, after a new evaluation. It replaces the session's last request. */

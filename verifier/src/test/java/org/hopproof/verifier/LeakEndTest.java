@@ -209,6 +209,24 @@ class LeakEndTest extends SimulationTestBase implements WatchedTable.Listener {
     }
 
     @Test
+    void linkIsAnsweredIfNoAnswerOfASilentMemberCouldProveALeakOnIt() {
+        int customer = FIRST_ISOLATED_ASN;
+        int origin = FIRST_ISOLATED_ASN + 1;
+        federation.commitPolicy(new Policy(customer, listAsns(LEAKER), NONE, NONE));
+        federation.commitPolicy(new Policy(origin, listAsns(customer), NONE, NONE));
+        federation.advanceTime(3_000);
+        federation.provers.get(origin).behavior = Behavior.DOWN;
+        assertThat(router.announceRoute(0, createPath(EAST, LEAKER, customer, origin))
+                        .verdict
+                        .isDecided())
+                .isFalse();
+        ClientLink customerLink = new ClientLink("router", customer, LEAKER);
+
+        assertThat(findUnansweredLinks(Set.of(customerLink, new ClientLink("router", LEAKER, EAST))))
+                .containsExactly(customerLink);
+    }
+
+    @Test
     void connectedClientIsListedWithoutARoute() {
         verifier.setClientConnected("idle", true);
         assertThat(verifier.listConnectedClients()).containsExactly("idle");

@@ -174,6 +174,34 @@ public final class VerdictRules {
         return !lacksLeakEnd || !(isDownstream ? hasValley : hasLeftUpRamp);
     }
 
+    /**
+     * Returns whether the missing answers of members could make {@code hop} the first of {@link #findLeakHops}.
+     *
+     * @param result has no proven leak
+     * @param isMember takes an ASN
+     */
+    public static boolean mayLeakFirstAt(Result result, Role role, int hop, IntPredicate isMember) {
+        boolean isOwnHop = hop == result.hopCount - 1 && role != Role.OBSERVER;
+        if (isOwnHop ? role == Role.PROVIDER : !mayDenyProvider(result, 2 * hop + 1, isMember)) {
+            return false;
+        }
+        for (int earlier = hop - 1; earlier >= 0; earlier--) {
+            if (mayDenyProvider(result, 2 * earlier, isMember)) {
+                return true;
+            }
+            // A denial by any earlier sender would make this hop the first leak.
+            if (!extendsRamp(getMergedAnswer(result, 2 * earlier + 1), true)) {
+                return false;
+            }
+        }
+        return false;
+    }
+
+    private static boolean mayDenyProvider(Result result, int end, IntPredicate isMember) {
+        int answer = getMergedAnswer(result, end);
+        return answer == NONE ? isMember.test(result.asns[(end + 1) / 2]) : answer != PROVIDER;
+    }
+
     private static int getMergedAnswer(Result result, int end) {
         return (result.hopCodes[end / 2] | result.getAspaCode(end / 2)) >> (end % 2 * RECEIVER_SHIFT) & 3;
     }

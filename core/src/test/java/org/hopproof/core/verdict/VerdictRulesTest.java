@@ -8,6 +8,7 @@ import static org.hopproof.core.verdict.Answer.PROVIDER;
 
 import java.util.Arrays;
 import java.util.EnumSet;
+import java.util.function.IntPredicate;
 import org.hopproof.core.path.Role;
 import org.hopproof.core.policy.Relation;
 import org.junit.jupiter.api.Test;
@@ -62,6 +63,40 @@ class VerdictRulesTest {
             }
         }
         assertThat(refutedCount).isPositive();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void mayLeakFirstAtExactlyTheHopsAtWhichMissingAnswersOfMembersCouldProveTheFirstLeak(boolean isDownstream) {
+        Role role = isDownstream ? Role.PROVIDER : Role.CUSTOMER;
+        Answer[] choices = {NONE, PROVIDER, NOT_PROVIDER};
+        // Each AS is numbered by its position on the path.
+        Arrays.setAll(result.asns, position -> position);
+        for (int code = 0; code < 729 * 16; code++) {
+            int memberMask = code / 729;
+            IntPredicate isMember = asn -> (memberMask >> asn & 1) != 0;
+            Answer[] answers = new Answer[6];
+            for (int end = 0, rest = code; end < answers.length; end++, rest /= 3) {
+                answers[end] = choices[rest % 3];
+            }
+            int expectedHops = 0;
+            for (int denials = 0; denials < 64; denials++) {
+                Answer[] completion = answers.clone();
+                for (int end = 0; end < answers.length; end++) {
+                    if (answers[end] == NONE && isMember.test((end + 1) / 2)) {
+                        completion[end] = (denials >> end & 1) != 0 ? NOT_PROVIDER : PROVIDER;
+                    }
+                }
+                int[] leakHops = VerdictRules.findLeakHops(decideWithOwnHop(completion, role), role);
+                expectedHops |= leakHops.length == 0 ? 0 : 1 << leakHops[0];
+            }
+            boolean isProven = decideWithOwnHop(answers, role).leakProven;
+            for (int hop = 0; hop < result.hopCount && !isProven; hop++) {
+                if (VerdictRules.mayLeakFirstAt(result, role, hop, isMember) != ((expectedHops >> hop & 1) != 0)) {
+                    throw new AssertionError(Arrays.toString(answers) + ", members " + memberMask + ", hop " + hop);
+                }
+            }
+        }
     }
 
     private Result decideWithOwnHop(Answer[] answers, Role role) {

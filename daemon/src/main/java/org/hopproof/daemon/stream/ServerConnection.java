@@ -60,6 +60,9 @@ final class ServerConnection extends FrameDecoder {
         RoutePartitioner partitioner = SINGLE_PARTITION;
         PartitionFeed[] feeds = {};
 
+        /** Its first request was VERIFY, so it stands for a client with routes only once it has announced one. */
+        boolean isLookup;
+
         Login(int asn, String credential, Verifier verifier) {
             this.asn = asn;
             this.credential = credential;
@@ -146,6 +149,10 @@ final class ServerConnection extends FrameDecoder {
             }
         } else {
             if (login.feeds.length == 0) {
+                if (type == Frames.VERIFY) {
+                    login.isLookup = true;
+                    login.verifier.setClientConnected(getClientName(), false);
+                }
                 assignPartitions(sessionId, login);
             }
             // A single verification has no route id, and may go to any partition.
@@ -260,7 +267,9 @@ final class ServerConnection extends FrameDecoder {
     }
 
     private void releaseLogin(Login login) {
-        login.verifier.setClientConnected(getClientName(), false);
+        if (!login.isLookup) {
+            login.verifier.setClientConnected(getClientName(), false);
+        }
         server.sessionRegistry.removeSession(
                 login.verifier, login.credential, flow, login.partitioner.partitionCount());
     }

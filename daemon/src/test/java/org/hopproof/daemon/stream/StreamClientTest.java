@@ -173,6 +173,20 @@ class StreamClientTest implements StreamListener {
     }
 
     @Test
+    void sessionForSingleVerificationsDoesNotCountAsConnected() throws Exception {
+        StreamSession session = openSession(LONG_TIMEOUT);
+        waitUntil(() -> fixture.verifiers.get(0).connectedCount.get() == 1);
+
+        loop.execute(() -> session.verify(1, createUpdate(10), false));
+
+        waitUntil(() -> fixture.verifiers.get(0).getOpenSessionCount() > 0);
+        assertThat(fixture.verifiers.get(0).connectedCount).hasValue(0);
+        loop.execute(session::close);
+        waitUntil(() -> fixture.verifiers.get(0).getOpenSessionCount() == 0);
+        assertThat(fixture.verifiers.get(0).connectedCount).hasValue(0);
+    }
+
+    @Test
     void getsOneStaleMarkForAllPartitionsAndOnlyOnRequest() throws Exception {
         StreamSession plainSession = openSession(LONG_TIMEOUT);
         loop.execute(() -> plainSession.announce(0, 0, createUpdate(10)));

@@ -71,12 +71,12 @@ public abstract class PathScan extends PathSource {
     }
 
     private void runSlice() {
-        if (openPathCount == 0 && cursor >= table.paths.getEndId()) {
+        if (openPathCount == 0 && (cursor >= table.paths.getEndId() || !needsMorePaths())) {
             future.complete((long) table.routes.getSize());
             return;
         }
         watcher.eventLoop.schedule(this::runSlice, 1, TimeUnit.MILLISECONDS);
-        if (openPathCount < PATHS_PER_SLICE && copies.getByteCount() < MAX_STORE_BYTES) {
+        if (needsMorePaths() && openPathCount < PATHS_PER_SLICE && copies.getByteCount() < MAX_STORE_BYTES) {
             submitPaths(table.paths);
         }
     }
@@ -96,7 +96,7 @@ public abstract class PathScan extends PathSource {
                         this,
                         copies.addPath(watcher.encoder, pathId),
                         watcher.log.getNowMillis(),
-                        Evaluation.BACKGROUND);
+                        getEvaluationFlags());
             }
         }
         watcher.pipeline.runStages();
@@ -115,6 +115,15 @@ public abstract class PathScan extends PathSource {
         if (!table.paths.hasFlag(pathId, WatchedPaths.FREE) && table.paths.matchesPath(pathId, path)) {
             reportPath(pathId, result);
         }
+    }
+
+    /** False ends the scan before the end of the table. */
+    boolean needsMorePaths() {
+        return true;
+    }
+
+    int getEvaluationFlags() {
+        return Evaluation.BACKGROUND;
     }
 
     abstract boolean isSelected(int pathId);

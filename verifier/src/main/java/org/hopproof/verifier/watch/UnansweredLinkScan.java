@@ -9,59 +9,54 @@ import static org.hopproof.verifier.watch.WatchedPaths.RETRY;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 import org.hopproof.core.path.Role;
 import org.hopproof.core.verdict.Reason;
+import org.hopproof.core.verdict.Result;
+import org.hopproof.core.verdict.Verdict;
+import org.hopproof.core.verdict.VerdictRules;
+import org.hopproof.verifier.evaluation.Evaluation;
 
 /**
- * Finds those of some links that carry a route of one table whose result lacks a member's answer, and so may hide a leak. It asks
- * nothing, and works in small slices beside the router's traffic. Confined to the table's event loop.
+ * Finds those of some links on which a member's missing answer may hide the leak of a route of one table. The table stores no
+ * hops, so it evaluates the paths over these links again, from the cache alone.
  */
-public final class UnansweredLinkScan {
+public final class UnansweredLinkScan extends PathScan {
     /** The hop from {@code sender} to {@code receiver} in the routes of one client. */
     public record ClientLink(String clientName, int sender, int receiver) {}
 
-    private static final int PATHS_PER_SLICE = 4096;
-
-    private final RouteTable table;
     private final WatchedPaths paths;
-    private final WatchScheduler watcher;
     private final String clientName;
     private final Set<ClientLink> remainingLinks = new HashSet<>();
     private final Set<ClientLink> foundLinks = new HashSet<>();
-    private final CompletableFuture<Set<ClientLink>> future = new CompletableFuture<>();
-    private int cursor = WatchedPaths.FIRST_ID;
 
     /** Ignores those {@code links} that are of another client than the table's. */
     public UnansweredLinkScan(RouteTable table, WatchScheduler watcher, Set<ClientLink> links) {
-        this.table = table;
+        super(table, watcher);
         paths = table.paths;
-        this.watcher = watcher;
         clientName = table.getClientName();
         links.stream().filter(link -> link.clientName().equals(clientName)).forEach(remainingLinks::add);
     }
 
-    public CompletableFuture<Set<ClientLink>> start() {
-        runSlice();
-        return table.pinPaths(future);
+    public CompletableFuture<Set<ClientLink>> findLinks() {
+        return start().thenApply(routeCount -> foundLinks);
     }
 
-    private void runSlice() {
-        for (int count = 0; count < PATHS_PER_SLICE && hasWork(); count++) {
-            if (paths.getFirstRoute(cursor) != WatchedPaths.NO_ROUTE && lacksAnswer(cursor)) {
-                findLinks(cursor);
-            }
-            cursor = paths.getNextId(cursor);
-        }
-        if (hasWork()) {
-            watcher.eventLoop.schedule(this::runSlice, 1, TimeUnit.MILLISECONDS);
-        } else {
-            future.complete(foundLinks);
-        }
+    @Override
+    boolean needsMorePaths() {
+        return !remainingLinks.isEmpty();
     }
 
-    private boolean hasWork() {
-        return cursor < paths.getEndId() && !remainingLinks.isEmpty();
+    @Override
+    int getEvaluationFlags() {
+        return Evaluation.CACHE_ONLY;
+    }
+
+    @Override
+    boolean isSelected(int pathId) {
+        return paths.getFirstRoute(pathId) != WatchedPaths.NO_ROUTE
+                && lacksAnswer(pathId)
+                && listHops(pathId).anyMatch(hop -> remainingLinks.contains(createLink(pathId, hop)));
     }
 
     /** The reason names only the first missing answer, which may be a non-member's. The flags cover the others. */
@@ -76,20 +71,41 @@ public final class UnansweredLinkScan {
                         && paths.hasFlag(pathId, EVALUATING | RETRY | POSTPONED | LACKS_TOKEN));
     }
 
-    private void findLinks(int pathId) {
-        int length = paths.getLength(pathId);
-        for (int position = 1; position < length; position++) {
-            checkLink(paths.getAsn(pathId, position - 1), paths.getAsn(pathId, position));
-        }
-        if (paths.getRole(pathId) != Role.OBSERVER) {
-            checkLink(paths.getNeighbor(pathId), table.getQuerier().getAsn());
-        }
+    @Override
+    void reportPath(int pathId, Result result) {
+        listHops(pathId).forEach(hop -> {
+            ClientLink link = createLink(pathId, hop);
+            if (remainingLinks.contains(link) && mayHideLeak(pathId, hop, result)) {
+                remainingLinks.remove(link);
+                foundLinks.add(link);
+            }
+        });
     }
 
-    private void checkLink(int sender, int receiver) {
-        ClientLink link = new ClientLink(clientName, sender, receiver);
-        if (remainingLinks.remove(link)) {
-            foundLinks.add(link);
+    private boolean mayHideLeak(int pathId, int hop, Result result) {
+        if (result.leakProven || result.verdict == Verdict.REFUSED || result.reason == Reason.STALE_LOG) {
+            return true;
         }
+        // A leak in a poisoned path is attributed to the later hop of the AS that occurs twice.
+        boolean isSenderRepeated =
+                IntStream.range(0, hop).anyMatch(earlier -> paths.getAsn(pathId, earlier) == paths.getAsn(pathId, hop));
+        return isSenderRepeated || VerdictRules.mayLeakFirstAt(result, paths.getRole(pathId), hop, this::isMember);
+    }
+
+    private boolean isMember(int asn) {
+        int index = watcher.log.getDirectory().findIndex(asn);
+        return index >= 0 && watcher.log.getDirectory().isMember(index);
+    }
+
+    /** Includes the hop to the verifier, unless the path was observed elsewhere. */
+    private IntStream listHops(int pathId) {
+        return IntStream.range(0, paths.getLength(pathId) - (paths.getRole(pathId) == Role.OBSERVER ? 1 : 0));
+    }
+
+    private ClientLink createLink(int pathId, int hop) {
+        int receiver = hop + 1 < paths.getLength(pathId)
+                ? paths.getAsn(pathId, hop + 1)
+                : table.getQuerier().getAsn();
+        return new ClientLink(clientName, paths.getAsn(pathId, hop), receiver);
     }
 }
