@@ -248,6 +248,7 @@ the [manual](../docs/README.md) describes the present.
 - [customers-ordered-by-clock](bug-customers-ordered-by-clock.md): An earlier list of customers from a host whose clock was ahead replaced a later one.
 - [cut-link-pins-slow-relay](bug-cut-link-pins-slow-relay.md): One cut link between two relays made every live question time out, although a fast route worked.
 - [cut-off-host-keeps-mode](bug-cut-off-host-keeps-mode.md): A host that was cut off from its partners, or could not write, went on enforcing after `report-only`.
+- [damaged-cache-blocks-restore](bug-damaged-cache-blocks-restore.md): A damaged cache blocked the restore of a removed host.
 - [damaged-history-blocks](bug-damaged-history-blocks.md): One damaged block on each replica, at different heights, lost all later history.
 - [damaged-history-index](bug-damaged-history-index.md): `force-recovery` blamed an intact `history.log` for a damaged `history.index`.
 - [damaged-incident](bug-damaged-incident.md): One flipped bit in `incidents.db` kept the node from starting.
@@ -410,6 +411,7 @@ the [manual](../docs/README.md) describes the present.
 - [move-refills-budget](bug-move-refills-budget.md): After a `move`, an old backup refilled the privacy budget.
 - [move-rejects-old-standby](bug-move-rejects-old-standby.md): Beside a standby of 0.3.0, a `move` stayed `catching_up` if another standby had been removed.
 - [move-skips-returned-standby](bug-move-skips-returned-standby.md): `move` lost changes of customers if its backup was taken while the standby was down.
+- [move-takes-departed-network](bug-move-takes-departed-network.md): `move` with a damaged host key took back a departed network.
 - [move-takes-revoked-network](bug-move-takes-revoked-network.md): A rotation of a shared host's key also requested the move of a departed network, while that was revoked.
 - [nested-aggregate](bug-nested-aggregate.md): A rejection withdrew, without a warning, an `as-set` aggregate that covered another router's aggregate.
 - [network-backup-lacks-ledger](bug-network-backup-lacks-ledger.md): A backup of one network had no ledger.
@@ -534,6 +536,7 @@ the [manual](../docs/README.md) describes the present.
 - [restart-pins-distant-relays](bug-restart-pins-distant-relays.md): A host that restarted on substitute relays stayed there.
 - [restart-suspends-mode-after-restore](bug-restart-suspends-mode-after-restore.md): A restart suspends an acknowledged `enforcement mode` on a restored host that is `catching_up`.
 - [restart-voids-repetition](bug-restart-voids-repetition.md): A restart voided the repetition of an acknowledged policy, and kept its customers.
+- [restore-advice-repeats-itself](bug-restore-advice-repeats-itself.md): The advice of `restore` for a backup's lost changes led nowhere.
 - [restore-advises-needless-move](bug-restore-advises-needless-move.md): `restore` advised `move --as` on one of the network's own hosts, which would stop the others.
 - [restore-beside-waiting-rejoin](bug-restore-beside-waiting-rejoin.md): `restore` succeeded beside a node that waited in a rejoin, which later exited.
 - [restore-drops-comments](bug-restore-drops-comments.md): `restore --replace` deleted the comments of a `node.toml` whose `[budget]` it tightened.
@@ -550,6 +553,7 @@ the [manual](../docs/README.md) describes the present.
 - [restore-relists-removed-host](bug-restore-relists-removed-host.md): A repeated restore listed a removed host key again.
 - [restored-backup-stops-current-host](bug-restored-backup-stops-current-host.md): A restored host trusted an outdated backup in a partition, and stopped the host that had the later change.
 - [restored-committer-stays-behind](bug-restored-committer-stays-behind.md): A current backup of a network with standbys restored to `catching_up`.
+- [restored-limits-outlast-restore](bug-restored-limits-outlast-restore.md): A revoked network kept its host's other networks in their restore.
 - [retired-relay-unreported](bug-retired-relay-unreported.md): A host lost a configured relay without a warning.
 - [retry-charges-both-hosts](bug-retry-charges-both-hosts.md): A question that was repeated at the standby cost a charge at each host.
 - [returning-host-refuses-new-partner](bug-returning-host-refuses-new-partner.md): A returning host never caught up from a host that was added in its absence.
@@ -605,6 +609,7 @@ the [manual](../docs/README.md) describes the present.
 - [standby-keeps-pending-commitment-after-recovery](bug-standby-keeps-pending-commitment-after-recovery.md): After a forced recovery, a standby could keep a commitment pending that the committer had dropped.
 - [standby-mode-undoes-later-mode](bug-standby-mode-undoes-later-mode.md): A standby's earlier router mode overrode a later mode at the upgrade.
 - [standby-queue-dropped](bug-standby-queue-dropped.md): A rotation that was queued at a standby was dropped at the upgrade.
+- [standby-queue-repeats-rotation](bug-standby-queue-repeats-rotation.md): A standby's import repeated a rotation over later ones.
 - [standby-shrinks-querier-limit](bug-standby-shrinks-querier-limit.md): With a standby and a large `guess_limit`, a querier was refused after 3 of its 100 charges.
 - [standby-tests-race-the-log](bug-standby-tests-race-the-log.md): Two tests of standbys failed now and then, because they did not wait for an append.
 - [standby-waits-for-first-host](bug-standby-waits-for-first-host.md): After a second admission or a forced recovery, a current host waited for one that was gone.

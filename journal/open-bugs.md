@@ -128,6 +128,22 @@ After a fix, delete the bug's script, its lines in `cases.txt`, its row in the R
 - Got: `/health` returns 503, and `status --wait` of the remaining network exits with 1 and advises taking the other back. No command removes a network from a host.
 - Cause: `access.json` keeps the entry, and each network that is not `ready` is a problem of the host.
 
+### `restore --move` of an earlier backup takes back a network that has left
+
+- **Script:** `record/old_backup_takes_departed_network.py`. It is what remains of [a fixed bug](bug-restore-takes-departed-network.md), and was run once with and once without its trigger.
+- Lost access, outage. Promise: a move leaves alone the networks that have left the host.
+- Trigger: a shared host's backup holds a network that has left, and a recovery key that opens it. It was taken before the departure, or by reading without the log or by 0.5.0. The other networks have since removed its host key too, as by `move`.
+- Got: the departed network's own host is `moved`. The control takes the backup after the departure.
+- Cause: `HostRestore.restoreNetworks` recognizes a departed network only while another lists the host key. By reading, `move` with a damaged host key does the same if `recovery.key` opens that network.
+
+### A damaged block of history stops a readmission
+
+- **Script:** `record/damaged_block_stops_readmission.py`, 3 of 3 runs.
+- A regression of [the refusal of replaced keys](bug-readmission-with-replaced-keys.md), which stays because that bug deleted a record.
+- Trigger: every replica has the same damaged block, and a revoked network is admitted with its present keys.
+- Got: "no replica has block N". The message names `--allow-replaced-keys`, which works (`ReadmissionTest`).
+- Cause: the directory keeps no key of a revoked network, so `KeyHistory` reads every block. Skipping one could miss a rotation. Reading only from the network's last change of keys would narrow it.
+
 ## The core: histories that held
 
 A recorder, which is not in the repository, ran changes of policies, ASPA records, listings, shapes, claims, sealing and keys, revocations, `standby add` and `remove`, restores, moves and `log replace`, under kills, stops, pauses, partitions and clock steps.
@@ -210,6 +226,13 @@ Routers, by reading:
 - One unreadable profile keeps the watcher from rereading the others after a rotation.
 - FRR's own `network 0.0.0.0/0` or aggregate reaches the node, and may switch off the limit of unrouted prefixes, even if it is a discard route.
 - Not run: a rotation on a real watcher, reports, route servers on BIRD and OpenBGPD, asdot and AS4_PATH.
+
+Restores, at 820d0b75 and by reading:
+
+- After a forced recovery, the `move` that a shared host's restore advises makes a withheld network's later cached record undecryptable. So does `move --as` on a host of one network.
+- `restore --move` with a recovery key drops the other hosts in `commitment_lost`, which `move` refuses.
+- One unreadable `recovery-ASN.key` fails `backup` and `restore`.
+- `HostRestore.adoptPendingKey` writes as a host before the limits are tightened, so it may loosen them.
 
 ## A revoked host stays `starting`
 
