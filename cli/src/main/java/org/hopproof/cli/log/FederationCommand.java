@@ -8,12 +8,14 @@ import java.util.Base64;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletionException;
 import java.util.stream.Collectors;
 import org.hopproof.cli.member.ReportOptions;
 import org.hopproof.core.BadInputException;
 import org.hopproof.core.path.Asn;
 import org.hopproof.core.proof.TreeShape;
 import org.hopproof.log.audit.KeyHistory;
+import org.hopproof.log.client.MissingBlockException;
 import org.hopproof.log.client.RemoteLogClient;
 import org.hopproof.log.directory.Admission;
 import org.hopproof.log.directory.Commands;
@@ -221,7 +223,8 @@ public final class FederationCommand {
 
     /** Other keys than a revoked network's last delete its record, and every removed host has the replaced ones. */
     private static void checkKeys(
-            RemoteLogClient client, Directory directory, List<Admission> admissions, ReportOptions report) {
+            RemoteLogClient client, Directory directory, List<Admission> admissions, ReportOptions report)
+            throws IOException {
         Set<Integer> revokedAsns = admissions.stream()
                 .map(Admission::asn)
                 .filter(asn -> {
@@ -229,7 +232,16 @@ public final class FederationCommand {
                     return index >= 0 && !directory.isMember(index) && directory.getAdmissionRevision(index) > 0;
                 })
                 .collect(Collectors.toSet());
-        KeyHistory history = KeyHistory.readHistory(client, directory.getHeight(), revokedAsns);
+        KeyHistory history;
+        try {
+            history = KeyHistory.readHistory(client, directory.getHeight(), revokedAsns);
+        } catch (CompletionException e) {
+            if (e.getCause() instanceof MissingBlockException missing) {
+                throw new IOException(missing.getMessage() + ", so it is unknown whether the network has replaced these"
+                        + " keys; once the member confirms that they are its present ones, give --allow-replaced-keys");
+            }
+            throw e;
+        }
         for (Admission admission : admissions) {
             if (history.isReplaced(admission)) {
                 throw new BadInputException("the request of " + Asn.format(admission.asn())

@@ -3,6 +3,7 @@ package org.hopproof.cli.member;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -23,6 +24,7 @@ import org.hopproof.core.BadInputException;
 import org.hopproof.core.Labels;
 import org.hopproof.core.path.Asn;
 import org.hopproof.daemon.NodeConfig;
+import org.hopproof.formats.text.PolicyFile;
 import org.hopproof.gateway.client.ClientProfile;
 import org.hopproof.log.directory.Admission;
 import org.hopproof.log.directory.Directory;
@@ -431,14 +433,22 @@ final class HostRestore {
             restoreCache(savedRecords);
             return;
         }
-        savedRecords.forEach((asn, saved) -> {
+        for (NetworkState saved : savedRecords.values()) {
+            int asn = saved.getAsn();
             NetworkState logged = records.get(asn);
             if (logged != null && !States.includesWrites(logged, saved)) {
-                warnings.add(
-                        "The log has lost changes of " + Asn.format(asn) + " that the backup has under another host"
-                                + " key. Restore it to an empty directory, and compare 'hopproof policy show-stored' there.");
+                String warning = "The log has lost changes of " + Asn.format(asn)
+                        + " that the backup has under another host key.";
+                if (saved.hasPolicy()) {
+                    Path file = dataDirectory.resolve("backup-policy-" + Asn.toLong(asn) + ".toml");
+                    DurableFiles.createSecretDirectory(dataDirectory);
+                    DurableFiles.writeSecret(
+                            file, PolicyFile.format(States.getPolicy(saved)).getBytes(StandardCharsets.UTF_8));
+                    warning += " Compare its policy in " + file + " with 'hopproof policy show', and delete that file.";
+                }
+                warnings.add(warning + " Repeat any lost rotation or block.");
             }
-        });
+        }
     }
 
     /** Caches each of {@code savedRecords} that has a write which this disk lacks. The node compares it with the log's. */

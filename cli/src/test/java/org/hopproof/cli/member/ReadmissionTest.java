@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.StandardOpenOption;
 import org.hopproof.prover.Prover;
 import org.hopproof.prover.ProverStatus.State;
 import org.hopproof.prover.state.AccessChanges;
@@ -44,6 +45,20 @@ class ReadmissionTest extends MemberTestBase {
         prover.syncNow().join();
         waitForState(prover, State.READY);
         assertThat(prover.getPolicy()).isEqualTo(POLICY);
+    }
+
+    @Test
+    void refusalForADamagedHistoryNamesTheRemedy() throws IOException {
+        startNode("first");
+        stopNodes();
+        run(REVOKE);
+        byte[] history = Files.readAllBytes(getPath("log/data/history.log"));
+        history[history.length / 2] ^= 1;
+        Files.write(getPath("log/data/history.log"), history, StandardOpenOption.WRITE);
+
+        assertThat(runWithStatus(1, ADMIT + "@first/admission.json"))
+                .contains("no replica has block", "--allow-replaced-keys");
+        run(ADMIT + "@first/admission.json --allow-replaced-keys");
     }
 
     @Test

@@ -15,6 +15,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import org.hopproof.core.BadInputException;
+import org.hopproof.core.policy.Policy;
+import org.hopproof.formats.text.PolicyFile;
 import org.hopproof.net.FileTrees;
 import org.hopproof.net.Fingerprint;
 import org.hopproof.net.Json;
@@ -22,6 +24,7 @@ import org.hopproof.prover.Prover;
 import org.hopproof.prover.budget.BudgetReport;
 import org.hopproof.prover.budget.BudgetSettings;
 import org.hopproof.prover.state.AccessChanges;
+import org.hopproof.prover.state.PolicyChanges;
 import org.hopproof.prover.store.Access;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -80,6 +83,27 @@ class RestoreCommandTest extends MemberTestBase {
 
         assertThat(startNode("first").getBudget().createReport().blockedQueriers())
                 .containsExactly(64509L);
+    }
+
+    @Test
+    void savesThePolicyOfABackupWhoseKeyTheLogHasLost() throws IOException {
+        startNode("first");
+        stopDaemons();
+        FileTrees.copySecret(getPath("log/data"), getPath("log.disk"));
+        startLog();
+        run("move --config @first/node.toml");
+        Policy expected = new Policy(ASN, new int[] {64501}, new int[] {64502}, new int[] {64509});
+        startNode("first").submitChange(PolicyChanges.setPolicy(expected, null)).join();
+        saveBackup("");
+        stopDaemons();
+        FileTrees.delete(getPath("log/data"));
+        FileTrees.copySecret(getPath("log.disk"), getPath("log/data"));
+        run("log force-recovery --config @log/log.toml --key @log/federation.key --accept-data-loss");
+        startLog();
+
+        assertThat(run(formatRestore("new"))).contains("backup-policy-4200000000.toml");
+
+        assertThat(getPath("new/data/backup-policy-4200000000.toml")).hasContent(PolicyFile.format(expected));
     }
 
     @Test
