@@ -15,6 +15,9 @@ and that an epoch without a relay made `enforcement mode` wait and fail.
 
 **Wrong first version.** It planned all queued changes after a suspension. A stream of peer changes at a hub with slow bundles would then have needed a new bundle each time, and committed none.
 
+**Regressions that a model found.** Any forced request ended the suspension, and so committed an unforced epoch without a relay; now only one that needs a bundle itself does.
+A planned commitment outlasted its failed request, so a later epoch lacked new customers; now it serves only the requests that it was planned for.
+
 **Cost.** A relay holds up to one more bundle for each network. An epoch whose bundle takes over 250 ms is signed and encrypted twice. A customer that is added during a race gets its sealed answer with the next epoch, as after it.
 
 **Tests.** `LostRaceTest`, `BundleReplicatorTest.abandonedBundlesNeverKeepOutAHostsNextOne`.

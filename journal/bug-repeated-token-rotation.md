@@ -5,7 +5,7 @@ Two models found it in 0.5.0. The rotation failed after 20 s and took effect. It
 **Invariant.** Every change applied twice equals that change applied once.
 
 **Fix.** `AccessChanges.rotateTokenKeyOnce` ends no running overlap. A rotation whose overlap would end within an hour, and half of its length, of the running one is a repetition: it succeeds, draws no key and says so.
-Any other needs `--force`. `--overlap 0` always rotates, since it promises no token.
+Any other needs `--force`. At first `--force` always rotated, and a model noted that its repetition then had the same bug. `--overlap 0` always rotates, since it promises no token.
 
 **Rejected.** Refusing every rotation during an overlap fails the repetition that the manual recommends. Ignoring every one would silently stop a daily rotation. More than one previous key needs a new record and a bundle for each.
 

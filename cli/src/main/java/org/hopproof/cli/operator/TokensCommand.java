@@ -129,7 +129,7 @@ public final class TokensCommand {
         }
         output.println("AS" + result.path("asn")
                 + (result.path("is_repetition").asBoolean()
-                        ? " already has a new token key, from a recent rotation with this overlap; --force draws another."
+                        ? " already has a new token key, from a recent rotation with this overlap."
                         : " has a new token key.")
                 + " The previous tokens "
                 + (result.hasNonNull("overlap_end")

@@ -111,9 +111,8 @@ final class BudgetEndpoints {
                 ? null
                 : request.readBody(RotationBody.class).overlapSeconds();
         Duration overlap = overlapSeconds == null ? Budget.DEFAULT_OVERLAP : Duration.ofSeconds(overlapSeconds);
-        Change rotation = request.getQuery().getFlag(ApiRequest.FORCE)
-                ? AccessChanges.rotateTokenKey(overlap)
-                : AccessChanges.rotateTokenKeyOnce(overlap);
+        Change rotation =
+                AccessChanges.rotateTokenKeyOnce(overlap, request.getQuery().getFlag(ApiRequest.FORCE));
         // An update runs again if another write gets in first. The last run gives the result.
         AtomicBoolean isRepetition = new AtomicBoolean();
         Change.Update update = (state, context) -> {

@@ -202,7 +202,9 @@ class HttpStandbyTest {
         assertThatThrownBy(() -> standby.client.post("tokens/rotate", Map.of("overlap_seconds", 60), JsonNode.class))
                 .hasMessageContaining("--force");
         assertThat(standby.getProver().getView().cached().getBudget()).isEqualTo(rotated);
-        standby.client.post("tokens/rotate?force=true", null, JsonNode.class);
+        for (int count = 0; count < 2; count++) {
+            standby.client.post("tokens/rotate?force=true", Map.of("overlap_seconds", 36_000), JsonNode.class);
+        }
         assertThat(standby.getProver().getView().cached().getBudget().getPreviousTokenKey())
                 .isEqualTo(rotated.getTokenKey());
     }

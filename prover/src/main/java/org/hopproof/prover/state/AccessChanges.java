@@ -73,9 +73,9 @@ public final class AccessChanges {
     /**
      * Like {@link #rotateTokenKey}, but ends no running overlap early unless {@code overlap} is 0. The rotation that began that
      * overlap may have failed and taken effect, and the routers then have only the previous tokens. So a repetition of it
-     * changes nothing, and any other rotation is refused.
+     * changes nothing, and any other rotation is refused unless {@code isForced}.
      */
-    public static Change rotateTokenKeyOnce(Duration overlap) {
+    public static Change rotateTokenKeyOnce(Duration overlap, boolean isForced) {
         Change rotation = rotateTokenKey(overlap);
         return Change.of((state, context) -> {
             long endMillis = state.getBudget().getOverlapEndMillis();
@@ -83,13 +83,16 @@ public final class AccessChanges {
                 return rotation.update().apply(state, context);
             }
             long endDifferenceMillis = Math.abs(context.wallMillis() + overlap.toMillis() - endMillis);
-            if (endDifferenceMillis > Math.min(MAX_REPETITION_DELAY.toMillis(), overlap.toMillis() / 2)) {
+            if (endDifferenceMillis <= Math.min(MAX_REPETITION_DELAY.toMillis(), overlap.toMillis() / 2)) {
+                return state;
+            }
+            if (!isForced) {
                 throw new BadInputException("the tokens from before the last rotation work until "
                         + Instant.ofEpochMilli(endMillis)
                         + ", and another rotation would end them at once. If every router has a newer export, repeat it"
                         + " with --force, or force=true in the API");
             }
-            return state;
+            return rotation.update().apply(state, context);
         });
     }
 

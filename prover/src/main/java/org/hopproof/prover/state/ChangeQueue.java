@@ -24,6 +24,10 @@ final class ChangeQueue {
     static final class Request {
         final Change change;
         final CompletableFuture<Change.Receipt> result = new CompletableFuture<>();
+
+        /** Set once a draft has shown that the change is forced and needs a bundle by itself. */
+        volatile boolean forcesEpoch;
+
         private final long deadlineNanos;
 
         /** The number of syncs that had begun at its submission. */

@@ -60,27 +60,39 @@ public final class Ledgers {
      * previous}, up to the new limit. The recorded charges are applied again, so that a lower limit in between forgets none.
      */
     static NetworkState applyLimits(NetworkState previous, NetworkState next) {
-        BudgetSettings oldLimits = States.getLimits(previous);
-        BudgetSettings newLimits = States.getLimits(next);
+        BudgetSettings oldLimits = getRefillLimits(previous);
+        BudgetSettings newLimits = getRefillLimits(next);
         if (oldLimits.computeChargeLimit() == newLimits.computeChargeLimit()
                 && oldLimits.computeQuerierChargeLimit() == newLimits.computeQuerierChargeLimit()) {
             return next;
         }
         Ledger ledger = next.getLedger();
         long nowMillis = ledger.getClockMillis();
+        Map<Integer, Integer> chargeCounts = new TreeMap<>(Map.of(ALL_QUERIERS, ledger.getChargesCount()));
+        ledger.getChargesList().forEach(charge -> chargeCounts.merge(charge.getQuerier(), 1, Integer::sum));
         Map<Integer, Long> oldEnds = replayCharges(ledger, oldLimits);
         Map<Integer, Long> newEnds = replayCharges(ledger, newLimits);
         mapRefillEnds(ledger).forEach((bucket, endMillis) -> {
-            // What the list of charges does not explain: those before the window, and those that may be lost.
-            long excessMillis = endMillis - Math.max(nowMillis, oldEnds.getOrDefault(bucket, 0L));
-            long convertedMillis = Math.max(0, excessMillis)
-                    * Math.max(1, getChargeLimit(oldLimits, bucket))
-                    / Math.max(1, getChargeLimit(newLimits, bucket));
+            // Charges from before the window remain only as far as later ones have delayed their refill. Any further
+            // part
+            // stands for an unknown number of lost charges, and keeps its time.
+            long excessMillis = Math.max(0, endMillis - Math.max(nowMillis, oldEnds.getOrDefault(bucket, 0L)));
+            int oldLimit = getChargeLimit(oldLimits, bucket);
+            long earlierMillis = Math.min(
+                    excessMillis, chargeCounts.getOrDefault(bucket, 0) * computeRefillIntervalMillis(oldLimit));
+            long convertedMillis =
+                    excessMillis - earlierMillis + earlierMillis * oldLimit / getChargeLimit(newLimits, bucket);
             long startMillis = Math.max(nowMillis, newEnds.getOrDefault(bucket, 0L));
             newEnds.put(bucket, Math.min(startMillis + convertedMillis, nowMillis + WINDOW_MILLIS));
         });
         newEnds.values().removeIf(endMillis -> endMillis <= nowMillis);
         return next.toBuilder().setLedger(replaceBuckets(ledger, newEnds)).build();
+    }
+
+    /** A closed budget refills at the default rate. */
+    private static BudgetSettings getRefillLimits(NetworkState state) {
+        BudgetSettings limits = States.getLimits(state);
+        return limits.guessLimit() == 0 ? BudgetSettings.DEFAULT : limits;
     }
 
     /** Returns the buckets that the recorded charges would have left under {@code limits}. None is emptier than empty. */

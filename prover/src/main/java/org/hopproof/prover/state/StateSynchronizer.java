@@ -76,8 +76,8 @@ public final class StateSynchronizer {
 
     private RegisterRead.@Nullable Present queriedWrite;
 
-    /** The commitment of the last draft that had a new one, while the work that caused it lasts. */
-    private @Nullable Commitment plannedCommitment;
+    /** The last write with a new commitment, until that epoch is committed or has failed. */
+    private @Nullable StateWrite plannedWrite;
 
     /** An unsent write whose bundle is still awaited, while the changes that need none are written. */
     private @Nullable StateWrite suspendedWrite;
@@ -184,11 +184,11 @@ public final class StateSynchronizer {
                         || tracker.isCiphertextLost()
                         || !content.state.getWritersList().contains(author.ownEntry())
                         || author.planner().hasDifference(content, logView.directory()));
-        if (plannedCommitment != null
+        if (plannedWrite != null
                 && (content == null
-                        || content.state.getCommitment().getEpoch() >= plannedCommitment.getEpoch()
-                        || (queue.isEmpty() && !hasDifference && !epochTimer.isEpochDue()))) {
-            plannedCommitment = null;
+                        || content.state.getCommitment().getEpoch()
+                                >= plannedWrite.getState().getCommitment().getEpoch())) {
+            plannedWrite = null;
             endSuspension();
         }
         return tracker.takeUnsavedCiphertext();
@@ -240,7 +240,7 @@ public final class StateSynchronizer {
 
     private @Nullable WriteDraft createDraft() {
         List<Request> batch = selectRequests(tracker.getStatus());
-        if (batch.stream().anyMatch(request -> request.change.isForced())) {
+        if (batch.stream().anyMatch(request -> request.forcesEpoch)) {
             endSuspension();
         }
         boolean isSuspended = suspendedWrite != null;
@@ -273,7 +273,7 @@ public final class StateSynchronizer {
                                         && !repeatableWrite.hasDeferredRequest()
                                 ? repeatableWrite
                                 : null,
-                        plannedCommitment,
+                        plannedWrite != null && plannedWrite.servesAny(batch) ? plannedWrite : null,
                         isSuspended));
     }
 
@@ -325,10 +325,11 @@ public final class StateSynchronizer {
         Commitment commitment =
                 draft.write == null ? null : draft.write.getState().getCommitment();
         if (commitment != null && !commitment.equals(draft.base.content().state.getCommitment())) {
-            plannedCommitment = commitment;
+            plannedWrite = draft.write;
         }
         if (suspendedWrite != null) {
             deferredRequests.addAll(draft.deferredRequests);
+            draft.deferredRequests.forEach(request -> request.forcesEpoch = request.change.isForced());
         }
         StateWrite write = acceptDraft(draft);
         isWriting = write != null;
@@ -427,6 +428,7 @@ public final class StateSynchronizer {
     }
 
     private void failEpoch(StateWrite write, Predicate<Request> needsEpoch, String cause) {
+        plannedWrite = null;
         queue.failRequests(needsEpoch.and(write.attempt.receipts()::containsKey), cause);
         epochTimer.postponeEpoch();
         delayRetry(cause);

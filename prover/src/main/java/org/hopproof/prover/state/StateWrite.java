@@ -50,6 +50,13 @@ public final class StateWrite {
         return awaitsBundle;
     }
 
+    /** Returns whether its epoch is automatic, or one of its changes is in {@code batch}. A later change needs a newer bundle. */
+    boolean servesAny(List<ChangeQueue.Request> batch) {
+        return !isEpochRequested
+                || requests.stream().allMatch(ChangeQueue.Request::isCharge)
+                || requests.stream().anyMatch(request -> !request.isCharge() && batch.contains(request));
+    }
+
     boolean hasDeferredRequest() {
         return requests.size() > attempt.receipts().size() + attempt.refusals().size();
     }

@@ -5,6 +5,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.hopproof.core.BadInputException;
 import org.hopproof.log.directory.Directory;
@@ -71,11 +72,11 @@ public final class WriteDraft {
      * What earlier drafts have left.
      *
      * @param repeatedWrite a write of the same requests on the same base, which is sent again
-     * @param commitment the last one that was planned, unless its epoch has been committed
+     * @param plannedWrite an uncommitted write of the same epoch, for requests that still wait
      * @param awaitsBundle whether a bundle is on its way to the relays, so that requests that need one are deferred
      */
     record Precedents(
-            @Nullable StateWrite repeatedWrite, @Nullable Commitment commitment, boolean awaitsBundle) {}
+            @Nullable StateWrite repeatedWrite, @Nullable StateWrite plannedWrite, boolean awaitsBundle) {}
 
     final Base base;
     final List<Request> requests;
@@ -123,14 +124,19 @@ public final class WriteDraft {
         NetworkState resolved = resolveConflict(Ledgers.advanceClock(base.content.state, base.elapsedMillis));
         NetworkState state = Ledgers.applyLimits(resolved, addOwnEntry(resolved, context));
         Map<Request, Long> versions = new LinkedHashMap<>();
+        boolean needsBundle = false;
+        boolean isBundleUnforced = false;
         for (Request request : requests) {
             try {
                 NetworkState updated = Ledgers.applyLimits(state, applyChange(request, state, context));
-                if (precedents.awaitsBundle
+                boolean addsBundle = !needsBundle
                         && !request.isCharge()
-                        && author.planner.epochs().needsBundle(base.content.state, updated)) {
+                        && author.planner.epochs().needsBundle(base.content.state, updated);
+                if (addsBundle && precedents.awaitsBundle) {
                     deferredRequests.add(request);
                 } else {
+                    needsBundle |= addsBundle;
+                    isBundleUnforced |= addsBundle && !request.change.isForced();
                     state = updated;
                     versions.put(request, state.getPolicy().getVersion());
                 }
@@ -144,8 +150,12 @@ public final class WriteDraft {
         CheckedRecord record = new CheckedRecord(state, author.planner.epochs(), base.content);
         boolean mayCommit = base.status != StateStatus.COMMITMENT_LOST
                 || versions.keySet().stream().anyMatch(request -> request.change.kind() == Change.Kind.WHOLE_POLICY);
+        StateWrite planned = precedents.plannedWrite;
+        Commitment plannedCommitment = planned != null && planned.isEpochRequested == record.isCommitmentOutdated
+                ? planned.getState().getCommitment()
+                : null;
         CommandPlanner.Plan plan = author.planner.planCommands(
-                record, mayCommit, duties.isEpochDue, duties.hasRotationPropagated, precedents.commitment, context);
+                record, mayCommit, duties.isEpochDue, duties.hasRotationPropagated, plannedCommitment, context);
         long writerName = WriteIds.selectWriterName(writer, state);
         NetworkState next = StateCipher.assignPaddedLength(
                 WriteIds.addWrite(
@@ -166,9 +176,12 @@ public final class WriteDraft {
                 author.cipher.encrypt(next),
                 plan.commands(),
                 base.hash == null ? signGrant(fingerprint) : null);
+        // A forced request that needs no bundle does not force another request's epoch.
+        Predicate<Request> isForcing =
+                isBundleUnforced ? request -> request.forcesEpoch : request -> request.change.isForced();
         boolean awaitsBundle = base.status == StateStatus.READY
                 && EpochPlanner.replacesBundle(base.content.state, next)
-                && versions.keySet().stream().noneMatch(request -> request.change.isForced());
+                && versions.keySet().stream().noneMatch(isForcing);
         return new StateWrite(
                 transaction,
                 next,

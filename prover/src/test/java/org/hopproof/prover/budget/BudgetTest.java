@@ -34,6 +34,7 @@ import org.hopproof.transport.Question;
 import org.hopproof.transport.Refusal;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class BudgetTest extends BudgetTestBase {
@@ -106,12 +107,15 @@ class BudgetTest extends BudgetTestBase {
         assertThat(fixture.getSpentChargeCount()).isBetween(1, CHARGE_LIMIT);
     }
 
-    @Test
-    void chargesThatMayBeLostStaySpentUnderARaisedLimit() {
+    @ParameterizedTest
+    @CsvSource({"0, 0", "0, 2", "12, 0", "400, 0"})
+    void chargesThatMayBeLostStaySpentAfterAnotherLimit(int guessLimit, int chargeCount) {
         fixture.start(BudgetSettings.DEFAULT);
+        IntStream.range(0, chargeCount).forEach(index -> fixture.sendQuestion(QUERIER, CHARGEABLE[index]));
         fixture.applyChange(Change.of((state, context) -> Ledgers.markSpent(state)));
-        fixture.applyChange(AccessChanges.setLimits(new BudgetSettings(40, 16, null)));
-        assertThat(fixture.spendBudget()).isEqualTo(10 - CHARGE_LIMIT);
+        fixture.applyChange(AccessChanges.setLimits(new BudgetSettings(guessLimit, 16, null)));
+        fixture.applyChange(AccessChanges.setLimits(null));
+        assertThat(fixture.spendBudget()).isZero();
     }
 
     @Test

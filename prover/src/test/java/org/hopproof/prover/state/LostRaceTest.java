@@ -108,6 +108,40 @@ class LostRaceTest {
         assertThat(first).isCompleted();
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void forcedChangeThatNeedsNoBundleForcesNoOther(boolean isInSameDraft) {
+        CompletableFuture<Change.Receipt> epoch = host.synchronizer.submitChange(setPeer(50));
+        if (!isInSameDraft) {
+            suspendNextWrite();
+        }
+        CompletableFuture<Change.Receipt> forced =
+                host.synchronizer.submitChange(addCustomer(20).withForce());
+        if (isInSameDraft) {
+            suspendNextWrite();
+        }
+        host.runUntilIdle();
+        assertThat(forced).isCompleted();
+        assertThat(epoch).isNotDone();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void epochAfterAFailedOneSealsItsNewCustomers(boolean isCancelled) {
+        host.synchronizer.submitChange(setPeer(50));
+        StateWrite failed = host.planWrite();
+        if (isCancelled) {
+            host.synchronizer.cancelWrite(failed, "no relay");
+        } else {
+            host.synchronizer.handleFailure(failed, "timeout");
+        }
+        host.advanceTime(20_000);
+        host.runUntilIdle();
+        host.applyChange(setPeer(50).andThen(addCustomer(20)));
+        assertThat(host.getState().getCommitment().getBundle().getSubjectsList())
+                .contains(20, 50);
+    }
+
     @Test
     void revocationAndForcedChangeDoNotWaitForABundle() {
         CompletableFuture<Change.Receipt> epoch = host.synchronizer.submitChange(setPeer(50));
@@ -120,7 +154,12 @@ class LostRaceTest {
         assertThat(epoch).isNotDone();
 
         suspendNextWrite();
-        host.applyChange(setPeer(51).withForce());
+        host.synchronizer.submitChange(setPeer(51).withForce());
+        assertThat(host.planWrite()).as("the draft that finds the forced epoch").isNull();
+        StateWrite forced = host.planWrite();
+        assertThat(forced.awaitsBundle()).isFalse();
+        host.sendWrite(forced);
+        host.syncLog();
         assertThat(epoch).isCompleted();
         assertThat(States.getPolicy(host.getState()).peers()).containsExactly(51);
     }

@@ -54,7 +54,7 @@ class RepeatedChangeTest {
                 PolicyChanges.setSealing(flag),
                 PolicyChanges.resetProviderClaim(),
                 AccessChanges.rotateKeys(NetworkKeys.generate()),
-                AccessChanges.rotateTokenKeyOnce(Duration.ofHours(random.nextInt(1, 4))),
+                AccessChanges.rotateTokenKeyOnce(Duration.ofHours(random.nextInt(1, 4)), flag),
                 AccessChanges.replaceCredential(Access.ROUTER, "credential " + asn),
                 AccessChanges.setLimits(flag ? null : new BudgetSettings(asn, 4, null)),
                 AccessChanges.setBlocked(asn, flag),
