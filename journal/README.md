@@ -199,6 +199,7 @@ the [manual](../docs/README.md) describes the present.
 - [backup-before-upgrade-not-marked-restored](bug-backup-before-upgrade-not-marked-restored.md): A committer's backup of 0.3.0 stayed `catching_up` after `standby remove`, or let earlier customers replace a later policy.
 - [backup-omits-enforcement](bug-backup-omits-enforcement.md): Backups omitted the enforcement settings, so a restored report-only node rejected routes.
 - [backup-omits-queued-requests](bug-backup-omits-queued-requests.md): A backup omitted queued rotations, so a restore revived the replaced credential.
+- [backup-omits-recovery-keys](bug-backup-omits-recovery-keys.md): A shared host's backup omitted `recovery-ASN.key`.
 - [backup-omits-replaced-key](bug-backup-omits-replaced-key.md): A backup of an unfinished `move` lacked the key with which the node fetches its standbys' last changes.
 - [backup-outdated-by-recommit](bug-backup-outdated-by-recommit.md): A backup stopped restoring the policy once the node had committed again by itself.
 - [backup-passphrase-changes](bug-backup-passphrase-changes.md): After a restore, `backup` drew a new passphrase without saying so.
@@ -308,6 +309,7 @@ the [manual](../docs/README.md) describes the present.
 - [failed-write-snapshot](bug-failed-write-snapshot.md): One failed write at a snapshot index dropped an acknowledged commitment on that replica, and forked the log.
 - [failover-client-lacks-stale-mark](bug-failover-client-lacks-stale-mark.md): `FailoverClient` never asked for the stale mark.
 - [failover-drops-proven-leak](bug-failover-drops-proven-leak.md): `FailoverClient` gave up a proven leak for a result that lacked an answer.
+- [failover-keeps-refuted-hold](bug-failover-keeps-refuted-hold.md): FailoverClient kept a hold that the other host refuted.
 - [failover-timeout-ends-hold](bug-failover-timeout-ends-hold.md): `FailoverClient` withdrew a held leak after a timeout.
 - [fetched-exclusion-trusts-old-standby](bug-fetched-exclusion-trusts-old-standby.md): After its committer's removal, an excluded standby trusted an excluded standby of 0.3.0, and dropped a change of customers.
 - [fetching-standby-shown-as-current](bug-fetching-standby-shown-as-current.md): An excluded standby that kept up by fetching showed itself as `current`, although it stops with its committer.
@@ -333,7 +335,11 @@ the [manual](../docs/README.md) describes the present.
 - [frr-reload-replaces-filter](bug-frr-reload-replaces-filter.md): A reload of FRR's configuration replaced the filter.
 - [frr-stale-route-displaced](bug-frr-stale-route-displaced.md): In FRR, a denied leak displaced a valid route with LLGR_STALE.
 - [full-disk-advises-restore](bug-full-disk-advises-restore.md): A full temporary directory was reported as a damaged store, with the advice to replace it.
+- [full-disk-export-succeeds](bug-full-disk-export-succeeds.md): A redirected export exited with 0 on a full disk.
 - [full-standby-fails-customer-change](bug-full-standby-fails-customer-change.md): A standby's full disk failed a change of customers that was in effect, and that standby kept the old list.
+- [gate-ignores-proven-leaks](bug-gate-ignores-proven-leaks.md): The commit gate passed a change that made the node reject a neighbor's routes.
+- [gate-passes-during-table-load](bug-gate-passes-during-table-load.md): A provider in use could be removed while a router sent its table.
+- [gate-reads-a-sample](bug-gate-reads-a-sample.md): The commit gate read only the first 10,000 changed routes.
 - [generation-persists-beside-older-host](bug-generation-persists-beside-older-host.md): After a forced recovery, one change while an upgraded host was down made a host of 0.3.0 lose later changes.
 - [graceful-shutdown-alternative](bug-graceful-shutdown-alternative.md): FRR's `bgp graceful-shutdown` did not drain a prefix with a leak.
 - [half-open-connections](bug-half-open-connections.md): 16 half-open connections at one replica cut a host off from the whole log.
@@ -343,12 +349,14 @@ the [manual](../docs/README.md) describes the present.
 - [hostile-relay-test-captures-probe](bug-hostile-relay-test-captures-probe.md): A test of a hostile relay could capture a probe in place of its question.
 - [http-uses-first-address](bug-http-uses-first-address.md): An IPv6-only node never reaches an ASPA source whose name also has an IPv4 address.
 - [hung-disk-freezes-filter](bug-hung-disk-freezes-filter.md): A hung disk froze the import filter.
+- [hung-key-file-stops-host](bug-hung-key-file-stops-host.md): A hung write of `admission.json` stopped a host's trees and changes.
 - [idle-client-keeps-incident-unknown](bug-idle-client-keeps-incident-unknown.md): An incident stayed `unknown` although its stream client had reconnected.
 - [incident-history-exhausts-heap](bug-incident-history-exhausts-heap.md): The history of incidents exhausted the heap, and kept a node from starting.
 - [incident-save-limit](bug-incident-save-limit.md): At most 500 incidents a second were saved, so a crash lost incidents that had been listed.
 - [inherited-prefix](bug-inherited-prefix.md): A route in the output of Junos or BIRD could be reported under the previous route's prefix.
 - [init-advises-deleting-node](bug-init-advises-deleting-node.md): `init` advised deleting a complete node whose data was in another directory.
 - [initial-policy-after-readmission](bug-initial-policy-after-readmission.md): The policy of init was never committed after a readmission.
+- [innocent-route-keeps-incident-open](bug-innocent-route-keeps-incident-open.md): An incident never ended because of a route that cannot leak on its link.
 - [internal-alias-ignored](bug-internal-alias-ignored.md): In FRR a leak removed a valid IPv4 route from an IPv6 iBGP session, despite its alias.
 - [internal-alias-reflected](bug-internal-alias-reflected.md): FRR 8 reflects the next hop alias of an iBGP session, so its other clients lose the valid route of a prefix with a leak (open).
 - [interrupted-replacement](bug-interrupted-replacement.md): A replacement never completed if the leader changed while only the new replica had the entry that adds it.
@@ -387,6 +395,7 @@ the [manual](../docs/README.md) describes the present.
 - [longer-route-holds-window](bug-longer-route-holds-window.md): A round trip that grew by 35 to 60 ms held lookups at a quarter of their rate until the load paused.
 - [lookup-blocks-api](bug-lookup-blocks-api.md): Four bad look-ups with the router credential blocked the operator's API for minutes.
 - [lookup-hits-spend-claim-rounds](bug-lookup-hits-spend-claim-rounds.md): A route over a peering was `unknown (timeout)` at once, despite its tokens, if other routes' lookups of that link hit meanwhile.
+- [lookup-session-ends-incident](bug-lookup-session-ends-incident.md): A session for lookups ended the incident of a crashed client.
 - [lossy-datagram-path](bug-lossy-datagram-path.md): A UDP path between relays stayed in use however many datagrams it lost.
 - [lost-epoch-undoes-sealing-change](bug-lost-epoch-undoes-sealing-change.md): After a failover and a forced recovery, an earlier lost epoch undoes a change of sealing.
 - [lost-fence-outranks-later-customers](bug-lost-fence-outranks-later-customers.md): After a forced recovery, an earlier list of customers or a lost policy replaced a later acknowledged change.
@@ -410,6 +419,7 @@ the [manual](../docs/README.md) describes the present.
 - [move-outdates-backup](bug-move-outdates-backup.md): A `move` of a network with standbys outdated the backup that it was made from.
 - [move-refills-budget](bug-move-refills-budget.md): After a `move`, an old backup refilled the privacy budget.
 - [move-rejects-old-standby](bug-move-rejects-old-standby.md): Beside a standby of 0.3.0, a `move` stayed `catching_up` if another standby had been removed.
+- [move-reuses-abandoned-key](bug-move-reuses-abandoned-key.md): `move` ended with the key of an abandoned `move`.
 - [move-skips-returned-standby](bug-move-skips-returned-standby.md): `move` lost changes of customers if its backup was taken while the standby was down.
 - [move-takes-departed-network](bug-move-takes-departed-network.md): `move` with a damaged host key took back a departed network.
 - [move-takes-revoked-network](bug-move-takes-revoked-network.md): A rotation of a shared host's key also requested the move of a departed network, while that was revoked.
@@ -444,24 +454,34 @@ the [manual](../docs/README.md) describes the present.
 - [other-members-aggregate](bug-other-members-aggregate.md): Another confederation member's `as-set` aggregate made a router flap a leak without end.
 - [overlap-bundle-exceeds-relay-limit](bug-overlap-bundle-exceeds-relay-limit.md): A rotation with an overlap could take a network's whole bundle off the relays.
 - [overlap-opens-no-sealed-answer](bug-overlap-opens-no-sealed-answer.md): During the overlap of a token rotation, the previous tokens opened no sealed answer.
+- [overlapping-commands](bug-overlapping-commands.md): Overlapping commands lost a recovery key, and stopped a starting node.
 - [overload-ends-holds](bug-overload-ends-holds.md): A table that was repeated during a log outage lost its holds.
 - [oversized-aggregate-withdrawn](bug-oversized-aggregate-withdrawn.md): A rejection withdrew an aggregate without `HOPPROOF-AGGREGATE` that had inherited thousands of link tokens.
 - [oversized-route](bug-oversized-route.md): In FRR, a leak in an UPDATE of about 65,485 bytes or more stays in use (open).
 - [page-covering-exemption](bug-page-covering-exemption.md): The page gave no hint that the exemption of a covering prefix matches nothing.
+- [page-dead-standby](bug-page-dead-standby.md): The page showed a dead standby as "joined" in green.
 - [page-double-click](bug-page-double-click.md): A double-click removed two exemptions, or unblocked two queriers.
 - [page-enforcement-without-session](bug-page-enforcement-without-session.md): The page showed "enforce; leaks: 0" for a router without a session, or a stopped node.
 - [page-erased-text](bug-page-erased-text.md): Submitting one form of the page erased the text of the other.
 - [page-evidence-sealed](bug-page-evidence-sealed.md): The page gave no evidence of an open incident that sealed answers proved while the cited nodes were down.
 - [page-evidence-without-leak](bug-page-evidence-without-leak.md): An incident's evidence file could say `valid` or `unknown`.
 - [page-expiry-formats](bug-page-expiry-formats.md): The page refused `7d` and its own time format as an expiry.
+- [page-held-as-rejected](bug-page-held-as-rejected.md): The page and `status` counted every held leak as rejected.
 - [page-keeps-role](bug-page-keeps-role.md): The page applied the role of a clicked or pasted route to the next route.
 - [page-late-log-warning](bug-page-late-log-warning.md): The page said "in sync" for 25 s after the log had lost its quorum.
+- [page-misleading-texts](bug-page-misleading-texts.md): Six texts of the page were misleading.
 - [page-omitted-queriers](bug-page-omitted-queriers.md): The page silently listed only 50 queriers, and only the last pending block.
+- [page-outdated-notice](bug-page-outdated-notice.md): A notice outlived its change.
+- [page-ready-in-outage](bug-page-ready-in-outage.md): The page showed the state "ready" without the log or a relay.
+- [page-release-with-standby](bug-page-release-with-standby.md): After a release at one of two hosts, the page misstated what the router did.
 - [page-replaced-exemption](bug-page-replaced-exemption.md): Exempting a prefix again on the page silently dropped the expiry and the comment.
 - [page-result-under-other-input](bug-page-result-under-other-input.md): The page showed a result under a path or role that it was not for.
+- [page-since-restarts](bug-page-since-restarts.md): A filtered leak's "Since" restarted when its action changed.
 - [page-test-shared-budget](bug-page-test-shared-budget.md): One run of `PageTest` in 16 found a budget near its limit.
+- [page-timed-out-change](bug-page-timed-out-change.md): The page declared a change lost that took effect later.
 - [page-tokens-after-sign-out](bug-page-tokens-after-sign-out.md): After a sign-out, the next network saw the previous one's route and link tokens.
 - [page-unacknowledged-switch](bug-page-unacknowledged-switch.md): The page showed a mode switch as failed although it took effect, or the old mode after a saved one.
+- [page-undecided-count](bug-page-undecided-count.md): The page did not count undecided routes.
 - [page-unknown-as-none](bug-page-unknown-as-none.md): The page showed lists that it had not loaded as empty, and leaks with a lapsed proof as ended.
 - [paging-moved-routes](bug-paging-moved-routes.md): Paging skipped leaking routes that moved to another incident between two pages.
 - [partial-listing](bug-partial-listing.md): `list-asns` past the limit failed, but had permanently listed a part of its ASNs.
@@ -523,6 +543,7 @@ the [manual](../docs/README.md) describes the present.
 - [repeated-change-skips-epoch](bug-repeated-change-skips-epoch.md): After a failed change of customers was repeated at a standby, a partitioned host kept the other list.
 - [repeated-interrupted-change-shows-half-policy](bug-repeated-interrupted-change-shows-half-policy.md): When a forced recovery lost an epoch and the next change was interrupted, a standby combined the lists of two policies.
 - [repeated-restore-drops-networks](bug-repeated-restore-drops-networks.md): A `restore` that failed or was killed left a mix of old and new files.
+- [repeated-restore-ignores-pending-key](bug-repeated-restore-ignores-pending-key.md): A repeated `restore --move` ignored the key of the interrupted run.
 - [repeated-standby-add](bug-repeated-standby-add.md): A repeated `standby add` listed two hosts at one address.
 - [repeated-token-rotation](bug-repeated-token-rotation.md): Repeating a failed `tokens rotate` revoked the routers' tokens.
 - [replacement-standby-stays-lost](bug-replacement-standby-stays-lost.md): A standby that replaced a failed host stayed `ledger_lost` after that host was removed.
@@ -547,15 +568,19 @@ the [manual](../docs/README.md) describes the present.
 - [restore-exposes-configuration](bug-restore-exposes-configuration.md): `restore --replace` made a private `node.toml` world-readable when it tightened `[budget]`.
 - [restore-fails-on-read-error](bug-restore-fails-on-read-error.md): `restore --replace` failed if reads of `node.db` failed, as on a bad sector.
 - [restore-fails-on-unreadable-ledger](bug-restore-fails-on-unreadable-ledger.md): `restore --replace` failed if reads of the ledger failed.
+- [restore-ignores-later-record](bug-restore-ignores-later-record.md): `restore` discarded a backup's later record if the node had started.
+- [restore-keeps-damaged-settings](bug-restore-keeps-damaged-settings.md): `restore --replace` kept a damaged `node.toml`, `federation.toml` or `admission.json`.
 - [restore-keeps-outdated-files](bug-restore-keeps-outdated-files.md): `restore --replace` kept outdated profiles and an outdated ledger.
 - [restore-loosens-budget](bug-restore-loosens-budget.md): A restore without the log loosened the budget.
 - [restore-omits-admission-request](bug-restore-omits-admission-request.md): A revoked network that was restored on an empty machine had no `admission.json`.
 - [restore-relists-removed-host](bug-restore-relists-removed-host.md): A repeated restore listed a removed host key again.
+- [restore-takes-departed-network](bug-restore-takes-departed-network.md): `restore --move` took back a network that had left a shared host.
 - [restored-backup-stops-current-host](bug-restored-backup-stops-current-host.md): A restored host trusted an outdated backup in a partition, and stopped the host that had the later change.
 - [restored-committer-stays-behind](bug-restored-committer-stays-behind.md): A current backup of a network with standbys restored to `catching_up`.
 - [restored-limits-outlast-restore](bug-restored-limits-outlast-restore.md): A revoked network kept its host's other networks in their restore.
 - [retired-relay-unreported](bug-retired-relay-unreported.md): A host lost a configured relay without a warning.
 - [retry-charges-both-hosts](bug-retry-charges-both-hosts.md): A question that was repeated at the standby cost a charge at each host.
+- [returned-leak-ends-incident](bug-returned-leak-ends-incident.md): An incident ended while its unproven leak was in use, after another leak of the link was proven.
 - [returning-host-refuses-new-partner](bug-returning-host-refuses-new-partner.md): A returning host never caught up from a host that was added in its absence.
 - [returning-network-enforces](bug-returning-network-enforces.md): `move --as` back to a former host turned report-only into enforce, unnoticed.
 - [revoked-tokens-open-bundle](bug-revoked-tokens-open-bundle.md): Revoked tokens still opened sealed answers if the rotating host lacked the current commitment.
@@ -587,6 +612,7 @@ the [manual](../docs/README.md) describes the present.
 - [shared-cluster-oscillation](bug-shared-cluster-oscillation.md): FRR routers with one cluster id flapped a prefix without end, and announced its leaks.
 - [shared-cluster-stale-conflict](bug-shared-cluster-stale-conflict.md): A leak stayed in use for an FRR router with the same cluster id that was no longer an iBGP neighbor.
 - [shared-failure-time](bug-shared-failure-time.md): After one failed question, the healthy neighbor of a stopped node was never asked again, and a provable leak was accepted.
+- [shared-restore-loosens-budget](bug-shared-restore-loosens-budget.md): A restore on a shared host loosened its networks' limits.
 - [short-partition-stops-enforcement](bug-short-partition-stops-enforcement.md): A partition of a few seconds stopped enforcement, and the API returned a mode that nobody had set.
 - [slow-detour-hides-direct-link](bug-slow-detour-hides-direct-link.md): A slow link between two relays made every live question time out, although a direct link of 50 ms worked.
 - [slow-host-loses-to-stopped-host](bug-slow-host-loses-to-stopped-host.md): A command failed at a stopped host, although the network's other host was only slow.
