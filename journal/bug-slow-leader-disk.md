@@ -25,4 +25,6 @@ set-up no verdict was stale, none of 443 changes failed, and the oldest sync was
 | 0.7 s | 23 of 77 verdicts stale; 196 of 376 changes failed | None stale; none failed; the oldest sync was 22 s old |
 | 1.2 s | 58 of 78 stale; all changes failed | 5 of 79 stale; 48 of 399 failed. Two syncs in a row exceed the heartbeat timeout |
 
+`log/slow_disks_fail_changes.py` shows the second row: in one run, 7 of 77 verdicts were stale and 96 of 396 changes failed. With the same rate of changes from only three networks, none of 450 failed.
+
 **Test.** `SLOW_LEADER_DISK` and `readAtALeaderWithoutSuccessorOutlastsASlowSync` in `SlowResourcesTest`, and `LeaderHandoverTest`.

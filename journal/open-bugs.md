@@ -236,5 +236,5 @@ Restores, at 820d0b75 and by reading:
 
 ## A revoked host stays `starting`
 
-A model saw it in 2 of 2 runs while it fixed the readmission, with one replica and a relay. It has no script. A revoked host that has rotated its keys restarts into `starting` ("the log is unavailable") instead of `access_denied`, and is ready after the admission.
+A model saw it in 2 of 2 runs while it fixed the readmission, with one replica and a relay. Its script is `record/revoked_host_stays_starting.py`. A revoked host that has rotated its keys restarts into `starting` ("the log is unavailable") instead of `access_denied`, and is ready after the admission.
 By reading, `ReplicaCaller.Request.handleFailure` ends a call without `isRetried` after one failure for each replica, before each signer is denied.
