@@ -5,6 +5,7 @@ import io.netty.buffer.Unpooled;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayDeque;
 import java.util.Queue;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntFunction;
@@ -27,6 +28,9 @@ final class ChangeQueue {
     /** The prefix of a queued route and the reference to its client's name. */
     private static final int BYTES_PER_ROUTE = 32;
 
+    /** Bounds the reports past the memory limit. The ids of those that are not indexed take under 1 MB. */
+    private static final int MAX_REPLACEMENT_COUNT = 16_384;
+
     private enum Type {
         LEAK,
         OMITTED_LEAK,
@@ -45,6 +49,13 @@ final class ChangeQueue {
 
     private final IntFunction<LeakIndex> indexesByAsn;
     private final AtomicLong queuedBytes = new AtomicLong();
+
+    /**
+     * The ended leaks that no report has followed. Each admits one, since a route's replacement arrives before its end is
+     * applied, and may have another id or session.
+     */
+    private final AtomicInteger replacementCount = new AtomicInteger();
+
     private final LongPredicate hasCapacity;
     private final ArrayDeque<Chunk> chunks = new ArrayDeque<>();
 
@@ -66,12 +77,15 @@ final class ChangeQueue {
         return queuedBytes.get();
     }
 
-    /** While {@code acceptsLeak} is false, the verifier keeps new leaks to itself, and only counts them in {@code omittedCount}. */
+    /**
+     * While {@code acceptsLeak} is false, the verifier reports a new leak only for one that has ended. It counts the others in
+     * {@code omittedCount}.
+     */
     WatchedTable.Listener createListener(int asn, BooleanSupplier acceptsLeak, AtomicLong omittedCount) {
         return new WatchedTable.Listener() {
             @Override
             public boolean acceptsLeak() {
-                return acceptsLeak.getAsBoolean();
+                return replacementCount.get() > 0 || acceptsLeak.getAsBoolean();
             }
 
             @Override
@@ -81,6 +95,7 @@ final class ChangeQueue {
 
             @Override
             public void onLeakStart(RouteReport leak) {
+                replacementCount.updateAndGet(count -> Math.max(0, count - 1));
                 if (hasCapacity.test(getQueuedBytes())) {
                     appendRoute(Type.LEAK, asn, leak);
                 } else {
@@ -91,6 +106,7 @@ final class ChangeQueue {
             @Override
             public void onLeakEnd(long sessionId, long routeId) {
                 appendChange(Type.LEAK_END, asn, sessionId, routeId);
+                replacementCount.updateAndGet(count -> Math.min(MAX_REPLACEMENT_COUNT, count + 1));
             }
 
             @Override
