@@ -36,6 +36,16 @@ After a fix, delete the bug's script, its lines in `cases.txt`, its row in the R
 - **Repeated:** 3 of 3, and 2 of 2 with a replica down. **Control** (100 customers): 701 changes without an exit.
 - **Cause** (inferred, without a heap dump): a snapshot is due after 48 MiB, but MicroRaft keeps up to a tenth of `commitCountToTakeSnapshot`, 819 entries, behind it, whatever their length. Records of 1 MiB would need 0.8 GiB or more.
 
+### The check of a policy change passes a mistaken peer or customer while a router has no session
+
+- **Script:** `node/gate_passes_without_table.py [--control]`. A model found it while testing 9fb8aa83; 0.5.0 has it too.
+- **Kind:** wrong answer. **Promise:** a change that would cut the network off needs `--force`.
+- **Trigger:** the router's session is down, as after each restart of the node, and a new provider is listed as a peer. Its routes have no role.
+- **Expected:** 409. **Got:** 200, and all its 100 routes are leaks when the session returns.
+- **Repeated:** 2 of 2. **Control** (the session stays): refused.
+- **Cause:** `ChangeCheck.findRefusal` tests routers without a session only for a dropped provider. Testing them for every new peer or customer was not tried: it would refuse those of a network whose routers are configured but not yet connected,
+  and for good where an address has only a verdict session. A fix must tell a router that has sent a table from one that never has, also across a restart.
+
 ## The connectors
 
 ### With two routers, the limit keeps a large leak in use although every prefix has a valid route
@@ -226,6 +236,13 @@ Routers, by reading:
 - One unreadable profile keeps the watcher from rereading the others after a rotation.
 - FRR's own `network 0.0.0.0/0` or aggregate reaches the node, and may switch off the limit of unrouted prefixes, even if it is a discard route.
 - Not run: a rotation on a real watcher, reports, route servers on BIRD and OpenBGPD, asdot and AS4_PATH.
+
+Memory and the check of a policy change, at 56dc5612:
+
+- A BMP flood of distinct paths into a heap of 96 MiB once ended in `OutOfMemoryError`. It was not repeated, nor run on 0.5.0. With 256 MiB the session was closed cleanly.
+- A route without tokens through a member with `guess_limit = 0` keeps a correct new customer refused with "try again when it does". A retry cannot help, and the message names no member.
+- By reading: a router address with only a verdict session is `ABSENT` for good, which blocks every removal of a provider. A stream client's loading table is not detected.
+- By reading: the check misses a stream client's routes past the limit of watched routes, and for a new peer or customer also a router's.
 
 Restores, at 820d0b75 and by reading:
 
