@@ -5,6 +5,8 @@ import java.util.List;
 import java.util.Objects;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.hopproof.core.path.Asn;
+import org.hopproof.core.path.Role;
 import org.hopproof.core.policy.Policy;
 import org.hopproof.core.policy.Relation;
 import org.hopproof.router.session.RouterStatus;
@@ -37,6 +39,8 @@ record ChangeCheck(
         String downRouters = formatRouters(TableState.ABSENT);
         String loadingRouters = formatRouters(TableState.LOADING);
         int[] dropped = listDroppedProviders();
+        int[] droppedWithRoutes =
+                IntStream.of(dropped).filter(this::hasTransitRouteAtRouter).toArray();
         int[] restricted = listRestrictedNeighbors();
         if (droppedInUse.length > 0) {
             causes.add("the new policy omits the providers " + AsnNames.format(droppedInUse)
@@ -49,6 +53,9 @@ record ChangeCheck(
         } else if (!loadingRouters.isEmpty() && (base == null || dropped.length > 0 || restricted.length > 0)) {
             causes.add("the routers at " + loadingRouters + " are still sending their tables, so the change cannot be"
                     + " checked against all routes yet; try again when they have finished");
+        } else if (droppedWithRoutes.length > 0) {
+            causes.add("the new policy omits the providers " + AsnNames.format(droppedWithRoutes)
+                    + ", from which the routers hold routes that this node does not watch");
         } else if (dropped.length > 0 && hasRouter() && !keepsProviderInUse()) {
             causes.add("the new policy omits the providers " + AsnNames.format(dropped)
                     + " and lists none from which the routers hold a route, so they may use these by a static route");
@@ -106,6 +113,14 @@ record ChangeCheck(
                 .map(RouterStatus::address)
                 .distinct()
                 .collect(Collectors.joining(", "));
+    }
+
+    /** A router's counts include the routes that the verifier has refused at its limit, which {@code advisor} lacks. */
+    private boolean hasTransitRouteAtRouter(int provider) {
+        return routers.stream()
+                .flatMap(router -> router.neighbors().stream())
+                .anyMatch(neighbor -> neighbor.asn() == Asn.toLong(provider)
+                        && (neighbor.role() == Role.PROVIDER || neighbor.role() == Role.UNSPECIFIED));
     }
 
     private boolean hasRouter() {

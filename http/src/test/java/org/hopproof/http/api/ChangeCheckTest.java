@@ -69,6 +69,17 @@ class ChangeCheckTest {
                 .isNull();
     }
 
+    @ParameterizedTest
+    @CsvSource({"4, PROVIDER, true", "4, UNSPECIFIED, true", "4, CUSTOMER, false", "5, PROVIDER, false"})
+    void providerWhoseRoutesAreAllUnwatchedIsInUse(int neighbor, Role role, boolean isRefused) {
+        List<RouterStatus.Neighbor> neighbors = List.of(new RouterStatus.Neighbor(neighbor, role, 100));
+        RouterStatus router = new RouterStatus(
+                "bmp", 9, "192.0.2.1", true, TableState.COMPLETE, Instant.EPOCH, 0, 0, 0, 100, null, neighbors);
+        PolicyAdvisor advisor = createAdvisor(BASE, 1, "PROVIDER", null);
+        assertThat(new ChangeCheck(BASE, WITHOUT_STANDBY, advisor, NO_CHANGES, List.of(router)).findRefusal() != null)
+                .isEqualTo(isRefused);
+    }
+
     @Test
     void undecidedRoutesOfANewPeerFailTheChange() {
         Verifier.Preview preview = new Verifier.Preview(1, 0, List.of(), Set.of(), Set.of(5));
