@@ -215,7 +215,6 @@ Models noted these at 822e6b3a (the log) and c73243a4 (the rest). They were not 
 The log:
 
 - A link of 1 Mbit/s with a queue of 1 s and an MTU of 16,000 had five elections in 85 s, although log.md says that the leader stays. No change failed. One run.
-- A repeated `tokens rotate --force` draws another key (seen), so repeating a failed forced rotation still ends the routers' tokens.
 - By reading: a rotation with another overlap counts as a repetition if it ends within an hour of the running one, such as `1d` six days after `7d`.
 - By reading: a relay without the log keeps three bundles ahead for good, and only a host's offer displaces one. A relay that is not the host's would miss the fourth epoch.
 - By reading: a leader hands over to followers of 0.5.0 whose disks are as slow, since they report no fault.
