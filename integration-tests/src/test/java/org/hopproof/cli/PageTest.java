@@ -456,7 +456,7 @@ class PageTest extends PageTestBase {
             submitSignIn("1", replicated.getProfile(1).credential());
             browser.awaitText("#network-status", "This hostjoined");
             browser.awaitText("#network-status", "joined; its state is on its own page");
-            waitUntil(() -> browser.readTexts("#network-status .valid"), List.of("ready", "joined")::equals);
+            assertThat(browser.readTexts("#network-status .valid")).containsExactly("ready", "joined");
             replicated.kill("relay-0");
 
             browser.awaitText("#relay-status .invalid", "down");

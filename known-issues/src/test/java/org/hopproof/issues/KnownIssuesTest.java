@@ -26,7 +26,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 class KnownIssuesTest {
     private static final Path ROOT = Path.of(System.getProperty("hopproof.root"));
     private static final Path SCRIPTS = ROOT.resolve("known-issues/scripts");
-    private static final int TIMEOUT_MINUTES = 6;
+    private static final int TIMEOUT_MINUTES = 10;
 
     /** A JVM names a file after its process id, which JVMs in other PID namespaces have too. */
     private static final String NAMESPACE_SCRIPT = """

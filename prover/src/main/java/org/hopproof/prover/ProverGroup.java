@@ -334,8 +334,12 @@ public final class ProverGroup implements QuestionHandler, Closeable {
 
     private void finishStart() {
         if (isSettled()) {
-            fileUpdater.startUpdate().thenRunAsync(() -> ready.complete(null), executor);
+            fileUpdater.startUpdate().thenRunAsync(this::reportReady, executor);
         }
+    }
+
+    private void reportReady() {
+        ready.complete(null);
     }
 
     /** Runs on the mirror's thread. */

@@ -112,6 +112,18 @@ class RepeaterHoldTest implements FailoverListener {
         assertThat(hosts.get(0).isWatching).isTrue();
     }
 
+    @ParameterizedTest
+    @EnumSource(names = {"STALE_LOG", "TIMEOUT", "UNREACHABLE"})
+    void moveWithAResultWithoutHopsKeepsTheHold(Reason reason) {
+        repeater.startScan();
+        scheduler.advanceTick();
+        hosts.get(1).state = HostState.OPEN;
+        answerRequests(1, createUnknown(reason, false));
+
+        assertThat(isRejected).isTrue();
+        assertThat(hosts.get(0).isWatching).isTrue();
+    }
+
     @Test
     void repeatedAnnouncementKeepsTheHoldOfAHostThatIsNotPreferred() {
         byte[] bytes = UpdateCodec.encodeUpdate(Update.of(Role.PROVIDER, LEAKER), false);

@@ -154,6 +154,9 @@ public final class VerdictRules {
         if (result.rampCheck == Verdict.VALID) {
             return true;
         }
+        if (result.hopCount == 0) {
+            return false;
+        }
         int hopCount = role == Role.OBSERVER ? result.hopCount : result.hopCount - 1;
         boolean lacksLeakEnd = false;
         boolean hasLeftUpRamp = false;
