@@ -163,6 +163,7 @@ the [manual](../docs/README.md) describes the present.
 - [testing-last-changes](testing-last-changes.md): Why the promise check missed deadlines, a false accusation that its new check of reports found, an upgrade of a running federation, and a review of changed fault tests.
 - [testing-relays-holds-and-failover](testing-relays-holds-and-failover.md): Lying relays, holds and saved answers in the promise check, two regressions that only old reproductions found, and a review of reports.
 - [open-bugs](open-bugs.md): Open bugs that models found in 0.6.0.
+- [changed-tests-0.6.0](changed-tests-0.6.0.md): Existing tests that changed for 0.6.0.
 
 ## Bugs
 
@@ -226,6 +227,7 @@ the [manual](../docs/README.md) describes the present.
 - [bundle-offer-dropped](bug-bundle-offer-dropped.md): After a `move`, `status` reported the bundle on none of its relays, although both held it.
 - [cache-growth-exhausts-heap](bug-cache-growth-exhausts-heap.md): One client's announcements ended a node with a small heap in `OutOfMemoryError`.
 - [changed-limit-rescales-ledger](bug-changed-limit-rescales-ledger.md): A raised `guess_limit` stayed exhausted, and a lowered one answered past itself.
+- [check-ignores-unwatched-routes](bug-check-ignores-unwatched-routes.md): A provider in use could be removed at the limit of watched routes.
 - [client-close-in-callback](bug-client-close-in-callback.md): `VerifyClient.close` threw in a future's callback, and no later call stopped the client's thread.
 - [client-close-race](bug-client-close-race.md): A `VerifyClient` future never completed if another thread closed the client.
 - [client-cross-close](bug-client-cross-close.md): Two `VerifyClient`s whose callbacks closed each other deadlocked.
@@ -336,6 +338,7 @@ the [manual](../docs/README.md) describes the present.
 - [frr-stale-route-displaced](bug-frr-stale-route-displaced.md): In FRR, a denied leak displaced a valid route with LLGR_STALE.
 - [full-disk-advises-restore](bug-full-disk-advises-restore.md): A full temporary directory was reported as a damaged store, with the advice to replace it.
 - [full-disk-export-succeeds](bug-full-disk-export-succeeds.md): A redirected export exited with 0 on a full disk.
+- [full-index-drops-replaced-leak](bug-full-index-drops-replaced-leak.md): With a full index, a denied leak that changed its path was admitted.
 - [full-standby-fails-customer-change](bug-full-standby-fails-customer-change.md): A standby's full disk failed a change of customers that was in effect, and that standby kept the old list.
 - [gate-ignores-proven-leaks](bug-gate-ignores-proven-leaks.md): The commit gate passed a change that made the node reject a neighbor's routes.
 - [gate-passes-during-table-load](bug-gate-passes-during-table-load.md): A provider in use could be removed while a router sent its table.

@@ -1,7 +1,7 @@
 # Existing tests that changed for 0.6.0
 
 A model that wrote none of these changes reviewed `git diff 0a3f0acb 267a1089 -- '*/src/test/*' known-issues`. It read the code and ran nothing.
-No test was deleted or disabled. Three are weaker.
+No test was deleted or disabled. Three were weaker, and have since been restored as described below.
 
 | Test or fixture | Change, and why | As strict? |
 |---|---|---|
