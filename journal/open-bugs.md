@@ -208,6 +208,13 @@ From the code.
 - A backup right after `move` has no usable cached record, since the cache is encrypted for the replaced key.
 - Not run: the loss of unsynced writes (`log export` does not sync its file), the relays' commands, and the upgrade from 0.4.0.
 
+## A returned client's incident stays `unknown`
+
+- Script: `node/returned_client_stays_unknown.py`. It is a regression: 0.5.0 ends the incident.
+- Trigger: a stream client loses its connection with a leak, reconnects, announces and withdraws the leak, and disconnects 1 s later.
+- Cause: `IncidentClients.addRoute` keeps the client lost until a scan of about 3 s has finished while it is connected. [That fix](bug-returned-leak-ends-incident.md) stays, since the bug before it ended an incident whose leak was in use.
+- Seen beside it, once: a forced `tokens rotate --overlap 0` took 1.4 s behind two changes that waited for a relay.
+
 ## Leads from testing the fixes
 
 Models noted these at 822e6b3a (the log) and c73243a4 (the rest). They were not checked again after later fixes.
